@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -102,6 +103,25 @@ func TestDeleteRangeSparesACommitBetweenItsScanAndItsPrewrite(t *testing.T) {
 		f.cluster.Network.ReleaseHeldFrames()
 		f.requireSuccess(<-result)
 		f.requireKeys("b")
+	})
+}
+
+// A condition writes no version, so its key must still be deleted, but it conflicts with each transaction that overlaps it.
+func TestDeleteRangeFinishesBesideSteadyConditionsOnItsKeys(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.commitWrites("old", "a", "b", "c", "d", "e")
+		f.cluster.Network.SetFilter(func(_, _ string, _ simnet.FrameInfo) simnet.Action { return simnet.Action{Delay: 2 * time.Millisecond} })
+		stopStream := f.startBatchStream(2*time.Millisecond, func(index int) []client.Operation {
+			return []client.Operation{client.RequireKey([]byte{"bd"[index%2]}), client.SetValue([]byte("z"), nil)}
+		}, func(err error) {
+			if err != nil && !errors.Is(err, client.ErrConditionFailed) {
+				f.Errorf("a batch beside the deletion failed: %v", err)
+			}
+		})
+		defer stopStream()
+		time.Sleep(100 * time.Millisecond)
+		f.requireSuccess(f.client.DeleteRange(f.newDeadline(5*time.Second), nil, []byte("z")))
+		f.requireKeys("z")
 	})
 }
 

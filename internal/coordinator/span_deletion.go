@@ -9,13 +9,17 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
 	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // DeletionKeyCount is the number of keys that one transaction of a SpanDeletion deletes, at most.
 const DeletionKeyCount = 1024
+
+const minDeletionReservationTTL = 50 * time.Millisecond
 
 // ErrStaleBound reports a row that a SpanDeletion may neither delete nor keep.
 var ErrStaleBound = errors.New("the span has a row that is newer than the bound of the deletion")
@@ -45,16 +49,23 @@ func WithDeletionObserver(ctx context.Context, observer DeletionObserver) contex
 type deletionState struct {
 	SpanDeletion
 	coordinator    *Coordinator
-	keyLimit       int    // Of the next transaction. It shrinks while keys are overwritten.
+	keyLimit       int    // Of the next transaction. It shrinks while keys conflict.
 	overwrittenKey []byte // The last key that was found to have a version above BoundTS.
+	// writer has an Owner while the deletion is queued for its next key.
+	writer reservation.Writer
 }
 
 // DeleteSpan deletes with ordinary transactions at the priority of ctx, so older snapshots keep their rows. It is not atomic: after
 // an error, a part of the rows is deleted, and the last transaction may still commit.
 func (c *Coordinator) DeleteSpan(ctx context.Context, deletion SpanDeletion) error {
 	d := &deletionState{SpanDeletion: deletion, coordinator: c, keyLimit: DeletionKeyCount}
+	defer d.releaseReservation()
 	for backoff, progressTime := routing.NewBackoff(), time.Now(); ; {
+		startTime := time.Now()
 		isFinished, err := d.deleteFirstKeys(ctx)
+		if err == nil {
+			d.releaseReservation()
+		}
 		switch {
 		case err == nil && isFinished:
 			return nil
@@ -67,10 +78,14 @@ func (c *Coordinator) DeleteSpan(ctx context.Context, deletion SpanDeletion) err
 			if conflict := kv.ConvertError(err); conflict.HasNewerVersion { // That key needs no deletion any more.
 				d.overwrittenKey, progressTime = conflict.Key, time.Now()
 				d.keyLimit = max(d.keyLimit/2, 1)
+				d.releaseReservation()
 				continue
 			}
 			if d.StepTimeout > 0 && time.Since(progressTime) > d.StepTimeout {
 				return kv.NewError(pb.Code_CODE_OVERLOADED, "the deletion has conflicted for %s: %v", d.StepTimeout, err)
+			}
+			if kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) && d.avoidConflict(ctx, time.Since(startTime)) {
+				continue
 			}
 			if err := backoff.Wait(ctx); err != nil {
 				return err
@@ -79,6 +94,30 @@ func (c *Coordinator) DeleteSpan(ctx context.Context, deletion SpanDeletion) err
 			return err
 		}
 	}
+}
+
+// avoidConflict follows a conflict with a transaction that has only locked a key, as a condition of a batch does. Steady ones would abort
+// every attempt, so it isolates that key and then waits in its queue. It reports whether the next attempt can begin at once.
+func (d *deletionState) avoidConflict(ctx context.Context, attemptDuration time.Duration) bool {
+	if d.keyLimit > 1 {
+		d.keyLimit /= 2
+		return true
+	}
+	ctx, cancel := d.newStepContext(admission.WithPriority(ctx, admission.PriorityNormal))
+	defer cancel()
+	if d.writer.Owner == 0 {
+		owner, err := d.coordinator.meta.GetTimestamp(ctx)
+		if err != nil {
+			return false
+		}
+		d.writer = reservation.Writer{Router: d.coordinator.router, Owner: owner}
+	}
+	return d.writer.ReserveKeys(ctx, d.StartKey, nil, minDeletionReservationTTL+2*attemptDuration) == nil
+}
+
+func (d *deletionState) releaseReservation() {
+	d.writer.ReleaseKeys(nil)
+	d.writer = reservation.Writer{}
 }
 
 func (d *deletionState) newStepContext(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -90,6 +129,9 @@ func (d *deletionState) newStepContext(ctx context.Context) (context.Context, co
 
 // deleteFirstKeys advances StartKey past up to keyLimit keys, with at most one transaction.
 func (d *deletionState) deleteFirstKeys(ctx context.Context) (isFinished bool, err error) {
+	if d.writer.Owner != 0 { // Writes of normal priority wait for the reservation.
+		ctx = admission.WithPriority(ctx, admission.PriorityNormal)
+	}
 	if d.Turn != nil {
 		if err := d.Turn.Acquire(ctx, 1); err != nil {
 			return false, err
@@ -164,7 +206,7 @@ func (d *deletionState) checkKeys(ctx context.Context, keys [][]byte) error {
 
 // deleteKeys deletes keys in one transaction, which conflicts with any version above BoundTS.
 func (d *deletionState) deleteKeys(ctx context.Context, startTS kv.Timestamp, keys [][]byte) error {
-	transaction := &Transaction{StartTS: startTS}
+	transaction := &Transaction{StartTS: startTS, ReservationOwner: d.writer.Owner}
 	for _, key := range keys {
 		transaction.Mutations = append(transaction.Mutations, &pb.Mutation{
 			Kind: pb.MutationKind_MUTATION_KIND_DELETE, Key: key, HasReadTs: true, ReadTs: d.BoundTS,

@@ -55,6 +55,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return describeBulkError(err, "run the same command again to continue")
 		}
+		if summary.IsResumed && summary.FileCount == 0 && !c.JSON { // An earlier run has loaded the base, so summary has no rows.
+			return c.printLine(summary, "Restored up to %s, continuing an earlier run, in %.1f s.", backup.FormatTimestamp(summary.Timestamp),
+				time.Since(startTime).Seconds())
+		}
 		return c.printSummary("Restored", summary, startTime)
 	})
 }

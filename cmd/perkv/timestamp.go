@@ -39,7 +39,7 @@ func (f *timestampFlag) Decode(ctx *kong.DecodeContext) error {
 	return err
 }
 
-// parseTimestamp accepts a timestamp, a time with its zone, and a duration before currentTime such as "10m ago". It rejects a time
+// parseTimestamp accepts a timestamp, a time with its zone, "now", and a duration before currentTime such as "10m ago". It rejects a time
 // without a zone, because a guess could be wrong by hours.
 func parseTimestamp(text string, currentTime time.Time) (client.Timestamp, error) {
 	text = strings.TrimSpace(text)
@@ -48,8 +48,14 @@ func parseTimestamp(text string, currentTime time.Time) (client.Timestamp, error
 			return client.Timestamp(value), nil
 		}
 	}
+	if strings.EqualFold(text, "now") {
+		return client.NewTimestamp(currentTime), nil
+	}
 	if durationText, isRelative := strings.CutSuffix(text, " ago"); isRelative {
 		duration, err := parseDuration(durationText)
+		if duration < 0 {
+			return 0, fmt.Errorf("got %q, which is in the future: expected a duration without a sign", text)
+		}
 		return client.NewTimestamp(currentTime.Add(-duration)), err
 	}
 	if parts := timePattern.FindStringSubmatch(strings.ToUpper(text)); parts != nil {

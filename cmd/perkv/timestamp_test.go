@@ -20,9 +20,12 @@ func TestTimesParseAsUsersTypeThem(t *testing.T) {
 			t.Errorf("%q is %d with error %v: expected %d", text, actual, err, expected)
 		}
 	}
+	if actual, err := parseTimestamp("Now", expectedTime); err != nil || actual != expected {
+		t.Errorf("now is %d with error %v: expected %d", actual, err, expected)
+	}
 	for text, fragment := range map[string]string{
 		"2030-01-31 09:30": "time zone", "2030-01-31": "time zone", "2030-01-31 09:30 CST": "time zone", "2030-02-31 09:30Z": "such as",
-		"yesterday": "such as", "": "such as", "1 month ago": "duration", "99999999999999999999": "such as",
+		"yesterday": "such as", "": "such as", "1 month ago": "duration", "-1h ago": "sign", "99999999999999999999": "such as",
 	} {
 		if _, err := parseTimestamp(text, currentTime); err == nil || !strings.Contains(err.Error(), fragment) {
 			t.Errorf("%q has the error %v: expected one with %q", text, err, fragment)

@@ -13,6 +13,9 @@ import (
 
 // This file has the calls that decide how long data stays: holds, and the deletion of spans.
 
+// maxUnixSeconds is in the year 2106 as seconds, and in 1970 as milliseconds.
+const maxUnixSeconds = math.MaxUint32
+
 func (s *service) CreateHold(ctx context.Context, request *pb.CreateHoldRequest) (*pb.CreateHoldResponse, error) {
 	database, err := s.getClient(ctx)
 	if err != nil {
@@ -23,8 +26,9 @@ func (s *service) CreateHold(ctx context.Context, request *pb.CreateHoldRequest)
 	case *pb.CreateHoldRequest_ReadTs:
 		ts = client.Timestamp(selected.ReadTs)
 	case *pb.CreateHoldRequest_UnixTimeMs:
-		if ts = client.NewTimestamp(time.UnixMilli(selected.UnixTimeMs)); ts.GetTime().UnixMilli() != selected.UnixTimeMs {
-			return nil, fmt.Errorf("%w: unix_time_ms=%d is out of range: expected milliseconds since 1970",
+		if ts = client.NewTimestamp(time.UnixMilli(selected.UnixTimeMs)); ts.GetTime().UnixMilli() != selected.UnixTimeMs ||
+			selected.UnixTimeMs <= maxUnixSeconds {
+			return nil, fmt.Errorf("%w: unix_time_ms=%d is out of range: expected milliseconds since 1970, not seconds or microseconds",
 				client.ErrInvalidArgument, selected.UnixTimeMs)
 		}
 	default:

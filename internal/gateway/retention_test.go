@@ -47,12 +47,10 @@ func TestHoldsAreCreatedAndDeletedOnBothServers(t *testing.T) {
 
 		_, err = h.CreateHold(t.Context(), &pb.CreateHoldRequest{Name: "without a TTL"})
 		requireReason(t, err, pb.Reason_REASON_INVALID_ARGUMENT)
-		for unixTime, reason := range map[int64]pb.Reason{
-			midnight.Unix(): pb.Reason_REASON_SNAPSHOT_TOO_OLD, midnight.UnixMicro(): pb.Reason_REASON_INVALID_ARGUMENT,
-		} {
+		for _, unixTime := range []int64{midnight.Unix(), midnight.UnixMicro()} {
 			_, err = h.CreateHold(t.Context(),
 				&pb.CreateHoldRequest{Name: "another unit", TtlMs: 1000, Time: &pb.CreateHoldRequest_UnixTimeMs{UnixTimeMs: unixTime}})
-			requireReason(t, err, reason)
+			requireReason(t, err, pb.Reason_REASON_INVALID_ARGUMENT)
 		}
 		if holds := h.listHolds(); len(holds) != 1 {
 			t.Errorf("holds=%v: expected only midnight", holds)

@@ -20,6 +20,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [overload](overload.md): The limit on a client's calls in flight.
 - [pacing](pacing.md): When Raft loops and connections collect their work, and what that gains.
 - [admission](admission.md): One package for load and memory, and clients under a flood.
+- [backlogs](backlogs.md): Failovers and bursts drain in order, in the client.
 - [priorities](priorities.md): Reports and retention jobs yield to payments.
 
 ## Storage

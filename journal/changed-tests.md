@@ -144,3 +144,13 @@ A model-run review that wrote none of these changes removed the code that each t
 | `TestGracefulStopDuringAFenceUpdateNeedsNoAbsentStore` | As strict: it fails in 10 of 10 runs without `writer_nonce`. Its members are killed together, which avoids [a known wait](bugs/returning-store-is-no-witness.md). |
 | `TestHealthyClusterRecordsLoadButNoFault`, formerly `…ButNoEvents` | It allowed 10 slow calls at any time. Those of the second half, when no range splits or moves, now fail it. |
 | `TestPointReadsPassADeferredSecondaryCommit` | It failed in 103 of 200 runs: its read raced with the resolution, which first asks the oracle. The tests of that file now wait for that. |
+
+## Backlogs
+
+| Old test | New test | Why |
+| --- | --- | --- |
+| `TestFaultsAtThePeakDelayNoCall` | The same name, at 80% of the peak instead of 100% | No system drains a backlog, or survives the loss of a store, at all of its capacity, and the promise is for 80%. The limits are the same. It adds the oracle leader, a zone and a rolling restart with the limit of 800 ms. |
+| `TestRollingRestartCausesNoClientError` | The same | Stricter: it no longer excuses the transfers of one restart. |
+| `TestQueueIsLongOnlyDuringABurst` | `TestQueueGrowsOnlyDuringABurst` | Only a growing queue is shortened now. The time and the error are the same, and `TestQueueStaysLongUnlessItGrows` covers the other cases. |
+| `TestCallersThatRepeatRejectionsAtOnceAreDelayed` | Deadlines of 60 ms instead of 80 | They must be below the predicted wait, whose margin is now 1.5 instead of 2. The bound is the same. |
+| `TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish`, `TestBusyCPUsAloneNeverLowerTheLimitBelowTheLongestLatency` | The run queue delay is just above 10 ms instead of 20 ms | The excess now raises the limit, which `TestLimitGrowsWhileArrivalsFillTheRunQueue` covers. The expected limits are the same. |

@@ -50,10 +50,32 @@ The table has the time until every range served, with 201 stores, 603 ranges and
 | Now, 6 idle cores | No failed call, the longest 3.4 s | Not within 70 s | Not run | 44 |
 | Now, 6 cores at a load average of 150 to 400 | Not run | Not within 4 minutes | Not run | 43 |
 
-**Open.** Once the cores are saturated, the meta leader gets the same share of them as each store, and needs ten times that. Its callers then abort their
-connections after 600 ms of silence, redial, and call through the other members, which elect another leader. A silence limit that grows for a server that
-has proved slow, and node heartbeats that cost less, are the next steps. These single runs do not show whether the last two changes, which slow the
-retries and spread the first queries further, help or harm a restart of all on 6 cores.
+## Saturated cores
+
+Once the cores are saturated, the meta leader gets the same share of them as each store, and needs ten times that. 201 stores that restarted on 3 cores showed what kept them saturated.
+
+| Profile or log | Change |
+| --- | --- |
+| 46% of the stores' CPU time was the comparison of logs. Each response evaluated every peer against every group, with an allocation for each. | The evaluation is skipped while no group has five voters. |
+| Stores that waited for meta kept querying each other, since each was still recovering. | Unrelated peers are queried one in 40 ms, after the start, and less often while timers fire late. In a large cluster, a query waits ten times the last one's round trip. |
+| Meta spent 40% of its time on connections: the stores dropped 4,300 in 40 s. | A caller waits twice as long as two recent late responses took, and then uses no proxy (`transport/silence.go`). |
+| The members found each other silent every few seconds. | A peer's silence limit follows its round trips. |
+| Probes and heartbeats were sent whether or not meta kept up. Before its registration, a store did not know the cluster's size. | One probe is in flight to each member. Heartbeats pause for four round trips. `GetCluster` has the store count. |
+
+One late response extends nothing, and neither does a failed dial, so a pause or a partition does not delay the next failover. A client waits at most 1.2 s. Keeping the connection
+while failing its calls was not built: a server that is always a second late would then complete none.
+
+| Build | Cores for the restart, and the share that idle stores use | Every range serves after |
+| --- | --- | --- |
+| Before | 3, 87% | Not within 70 s |
+| Without the pacing of heartbeats and the rule on proxies | 4, 78% | 38 s |
+| All changes | 5, 68% | 6.6 s |
+RESTART_ROWS
+
+**Wrong guess.** The dropped connections were taken for the whole cause. With only the longer silence limits and the cheaper evaluation, the stores still spent half of their time on queries.
+That run had 3 cores for stores that idle on 3.8, so it could not have recovered anyway. Idle CPU time, mostly the heartbeats between stores, is now the bound.
+
+The longest call around a graceful stop with 20,000 ranges did not repeat: on 3 shared cores it was 1.1 s without these changes and 0.6 s with them, in one run each.
 
 ## Six meta members
 
@@ -85,6 +107,8 @@ the started process that wrote it, from the finalization on. Two updates at each
 | `TestCampaignsWithoutResponsesAreBounded` | 7,509 pre-votes for a bound of 3,072, in 10 of 10 |
 | `TestSuspendedReplicaPollsAnUnrelatedPeerSlowly` | About 130 frames for a bound of 20, in 10 of 10 |
 | `TestFormerlyWatchedPeerDoesNotFindItsWatcherUnreachable`, `TestUnrelatedPeerIsQueriedAtOnceWhenItGetsAGroup`, `TestReleasedPeerDialsOnlyForItsNextCall` | Fail in 10 of 10 |
+| `TestCallersKeepTheirConnectionsToAStarvedMeta` | 225 to 333 dropped connections for a bound of 120, in 10 of 10. With the change, 2 to 42. |
+| `TestMembersWithLongRoundTripsTolerateALongerSilence` | Fails in 10 of 10 |
 | `TestGracefulStopDuringAFenceUpdateNeedsNoAbsentStore`, `TestStatusReportsAWaitOnlyWhileARangeListsTheAbsentStore` | Fail in 3 of 3 |
 
 `TestGracefulStopDuringAFenceUpdateNeedsNoAbsentStore` first stopped the members one after another, and failed in 2 of 100 runs with

@@ -1,0 +1,59 @@
+# Backlogs wait in the client
+
+## Problem
+
+At 80% of the peak, a killed store of three delayed transfers by 3.1 and 3.6 s, and the client rejected calls whose deadline was 10 s away. The slowest
+transfer took 2.5 times the median of its second, so the backlog did not drain in order. Traces of the limiter showed four causes.
+
+| Cause | Evidence |
+| --- | --- |
+| The limit grew until a store rejected work. | It cycled between 7,000 and 10,000 calls, where the closed-loop peak needs 2,000 to 3,000. In the stores, those calls conflict and overtake each other. |
+| The calls that a failover had stalled reached the stores together. | After a pause of the oracle leader, the stores committed under a quarter of the peak for 2 s. |
+| So did a burst. | 40,000 callers that started together had 18,000 calls in flight, and committed under 2,000 a second for 3 s. |
+| The queue was shortened after 4 s, whatever its trend. | A backlog of 1 s needs 4 s to drain at 80%. A closed loop's queue never drains, so 36,000 callers kept repeating rejected calls. |
+
+## Design
+
+| Change | Alternative |
+| --- | --- |
+| A store with saturated CPUs marks its periodic pongs from a quarter of the delay at which it rejects. Marks lower the limit while calls wait. | A fixed 50 ms of throughput cannot grow where the network takes that long. A search for the best throughput is too slow: one interval's count varies by 25%. A lower threshold for rejections would waste the work of old clients. |
+| While the oracle does not respond, the calls in flight stop growing. | A limit for any stall would let one locked key delay the others. |
+| Batches that have waited for a leader resume through the retry queue. | Resuming every batch that had met `CODE_UNAVAILABLE` let a range without lock memory throttle its client, which a test caught. |
+| Above 4,096 calls, a burst grows by a quarter for each probe of 20 ms that finds no overload. | A quarter in 100 ms delayed an unrelated call behind 9,000 batches for one locked key, which a test caught. |
+| The queue is shortened once it has grown for 4 s. | "Unless it is below 90% of its peak" spared a backlog, but not a closed loop. |
+
+With 6 stores in 3 zones on 5 vCPUs, one client on 3 others and 70% of the peak, the second and third change had this effect on the slowest transfer. Each figure is
+one run on a machine with a shared disk, and the run without them had the lower peak, so part of the difference may be noise.
+
+| SIGSTOP of | Without | With |
+| --- | --- | --- |
+| The oracle leader's zone | 2.9 s | 1.6 s |
+| The oracle leader | 3.8 s | 1.3 s |
+| A store | 3.4 s, and 8,200 rejections | 1.4 s |
+
+In virtual time, where CPUs never saturate, the loss of the oracle leader's zone of 12 stores delayed a transfer by 1.1 and 1.3 s. The protocol thus has no further wait
+that would explain the 3.8 s measured on separate machines before these changes.
+
+## Killed processes
+
+The kernel of a killed process closes its connections and refuses new ones. A peer now counts as unreachable once a dial is refused after a lost connection, and no frame
+has arrived for a tick. In virtual time, a write after a kill took 674 to 763 ms before, in 10 of 10 runs. The report is made once for each lost connection: a firewall
+that rejects one direction would otherwise fence and unfence a running peer on every late heartbeat.
+
+## Clients that their own arrivals saturate
+
+With 16 client processes on 10 vCPUs, ten times the peak left 22 to 39% of it. The generators took every CPU, a goroutine waited 100 to 200 ms for its turn, and a call needs
+about four turns. A limit of 150 ms of throughput then lowers the throughput, until it reaches its minimum. Both bounds now add that wait.
+
+The delay of rejections, which protects a client from callers that repeat them at once, cost such a process 14% of its CPU time and 65,536 stacks in each collection. It now ends
+when it adds goroutines. **Wrong guess:** ending it for 1 s on that sign alone. The callers of a closed loop also add goroutines while they start, and then made 975,000
+rejected calls in 2 s, during which the limiter's controller did not run. The delay now ends for 100 ms, and for longer only if goroutines end meanwhile.
+
+## The oracle's handover
+
+A slow leader did not lower its bound, because a failed transfer then needed an election. The oracle can now resume: it forgets its bound, and any write that was pending at the stop.
+In virtual time with 20 ms of delay, the longest wait for a timestamp was 555 to 661 ms in 10 of 10 runs, and is now below 300 ms.
+
+## Results
+
+RESULTS

@@ -14,6 +14,8 @@ const (
 	// below severeExcess. It is recovering once it has not been one for confirmationDelay.
 	confirmationDelay = 1500 * time.Millisecond
 	severeExcess      = 25 * time.Millisecond
+	// That last delay doubles, up to maxFlapCount times, whenever the node becomes slow again before its leaders have begun to return.
+	maxFlapCount = 4
 	// maxUpdateStep bounds the evidence of one update, so that a pause of the caller confirms nothing.
 	maxUpdateStep = 750 * time.Millisecond
 	// A node that is still an outlier persistenceDelay after its verdict is slow without its leaders too.
@@ -74,6 +76,7 @@ type history struct {
 	outlierTime  time.Time     // When it last was an outlier while it was slow.
 	holdEndTime  time.Time     // When its leaders begin to return. It is meaningless while isSlow.
 	relapseCount int
+	flapCount    int
 
 	// Until toleranceEndTime, an excess of up to toleratedExcess is attributed to the node's load. See findLoadExcess.
 	toleratedExcess  time.Duration
@@ -160,6 +163,9 @@ func (h *history) recordMeasurement(outlier Outlier, elapsed time.Duration, now 
 	switch {
 	case outlier.Excess == 0, outlier.Excess <= h.toleratedExcess && now.Before(h.toleranceEndTime):
 		elapsed = -elapsed
+		if h.isSlow {
+			elapsed >>= h.flapCount
+		}
 	case h.isSlow:
 		h.outlier, h.outlierTime, h.peakExcess = outlier, now, max(h.peakExcess, outlier.Excess)
 	case outlier.Excess < severeExcess:
@@ -176,6 +182,11 @@ func (h *history) markSlow(outlier Outlier, now time.Time) {
 		h.relapseCount = 0
 	} else if !h.isAvoided(now) {
 		h.relapseCount = min(h.relapseCount+1, maxRelapseCount)
+	}
+	if h.isAvoided(now) {
+		h.flapCount = min(h.flapCount+1, maxFlapCount)
+	} else {
+		h.flapCount = 0
 	}
 	h.isSlow, h.outlier, h.peakExcess, h.verdictTime, h.outlierTime = true, outlier, outlier.Excess, now, now
 }

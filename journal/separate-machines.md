@@ -19,7 +19,7 @@ wallets, 1,600 ranges and 16,000 transfers/s, with 3 meta members and 12 client 
 Commit `32609ad` and the release ran on the same machines, alternately, for 25 s each. The round trip is a TCP connect from the clients
 during the run. Hosts stole up to 2 of a store's 4 vCPUs, and up to 4 of a client's 8. Latencies are p50 / p99 in ms. No run had a violation.
 
-| Load | Build | Transfer | Busiest merchant's p99 | Read | Round trip | Server CPU, µs | Packets from the stores |
+| Load | Build | Transfer | Busiest merchant's p99 | Read | Round trip | Server CPU, µs | TCP segments of the stores' machines |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 16,000/s | Release | 82/379, 87/402, 92/406 | 609, 718, 633 | 23/79, 26/108, 37/233 | 4.2/22, 4.7/51, 8.2/93 | 1,100 | 38 to 41 |
 | | New | 53/297, 48/205, 49/195 | 565, 417, 282 | 17/72, 15/88, 16/62 | 4.7/24, 4.8/31, 5.0/27 | 990 | 29 to 32 |
@@ -32,8 +32,9 @@ during the run. Hosts stole up to 2 of a store's 4 vCPUs, and up to 4 of a clien
 1. The median is 0.56 times the release's and the p99 0.51 times, against targets of a half and a third. An unloaded transfer takes 8 round
    trips and a read 4, not 5 and 2, because writes, syncs and timestamp requests each wait for their pacing interval.
 2. Two stores on busy hosts, with a normal median and tails of 20 to 80 ms, were named by most slow calls. A hot key's group waits for them.
-   With 400 ranges on a store, a transfer takes 11.4 Raft messages instead of 6.25, since few of them merge. The stores sent 31 packets for
-   7.4 socket writes, and their logs wrote 6 KB.
+   With 400 ranges on a store, a transfer takes 11.4 Raft messages instead of 6.25, since few of them merge. The logs wrote 6 KB, mostly
+   alignment. We took the 31 segments for 7.4 socket writes to be acknowledgements. That was wrong: the next run counted about 5 on perkv's own sockets, and
+   the rest belong to the tunnel.
 3. Node health rarely marked those two stores. It marked one meta member, 7 to 17 ms late, whose state changed every few seconds.
 4. After a power loss on all 15 nodes under load, the stores served within 4.5 s of their start, without an operator, and the ledger check
    found every acknowledged transfer. The full rate returned after 12 s.
@@ -53,3 +54,22 @@ No call failed in these faults, apart from the invalid one.
 That run led to [queued commits](fast-path.md) on hot keys, pacing only on busy connections, later commit notices and an ordered backlog after a
 failover. Each targets a cost that only real round trips and packets have, so the same cluster must show whether they reach half the median and a
 third of the p99, and whether a cut-off zone now delays no transfer by more than 2 s.
+
+Commit `682e0d7`, on other machines of the same size. The hosts were busier, and the round trip varied by a factor of 3 between runs, so the latencies
+of the alternating runs do not settle the first question. No run had a violation, or an error outside the power loss on all nodes.
+
+| Load | Build | Transfer | Busiest merchant's p99 | Read | Round trip | Server CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16,000/s | Release | 93/361, 75/520, 67/299 | 481, 852, 470 | 60/164, 29/118, 33/107 | 16/69, 5.8/40, 7.7/44 | 1,030 |
+| | New | 74/240, 65/237, 50/246 | 251, 245, 592 | 49/176, 54/212, 31/107 | 13/62, 13/72, 9.8/46 | 860 |
+| 32,000/s | New | 52/151 | 207 | 23/80 | 6.0/28 | 551 |
+| Closed loop: 24,574/s | Release | 135/856 | 1,328 | 33/128 | 5.3/23 | 794 |
+| Closed loop: 44,415/s | New | 70/333 | 1,466 | 23/71 | 7.1/31 | 462 |
+| 1,600/s | New | 22/79 | 73 | 7.7/30 | 2.9/19 | |
+
+- Saturation rose from 1.4 to 1.8 times the release's, in one run each. Twice the proportional peak held its bounds of 247 and 90 ms for 20 s.
+- At saturation the busiest merchant's p99 is 4.4 times the overall one. An unloaded transfer still takes 7.5 round trips, and a read 2.7.
+- The slowest transfer took 1.3 s after a power loss on a store, 1.4 s after a pause, and 2.7 s after a zone was cut off.
+- With a store 60 ms late, the p99 of a second rose from about 78 to 380 ms, and was 85 to 150 ms from the fifth second on.
+- After a power loss on all nodes, every acknowledged transfer was there. The backlog then overloaded the cold stores until they missed pings, and the
+  full rate returned 12 s after their start.

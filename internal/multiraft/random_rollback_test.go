@@ -40,6 +40,31 @@ func (c *testCluster) recoverFromRandomRollbacks(random *rand.Rand) {
 	checkValues(c.t, c.waitForLeader(1, 5*time.Second), "acknowledged")
 }
 
+// TestRandomRollbacksBesideALostVoter is TestRandomRollbacks with five voters and dropped position queries. One holder of the value
+// is lost at a random time, before or after it has started on its old disk.
+func TestRandomRollbacksBesideALostVoter(t *testing.T) {
+	testtier.RequireIntegration(t)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runSeededCluster(t, 5, seed, 0, func(t *testing.T, c *testCluster) {
+				random, holderIDs := rand.New(rand.NewPCG(seed, 1)), []kv.NodeID{1, 2, 3}
+				random.Shuffle(len(holderIDs), func(i, j int) { holderIDs[i], holderIDs[j] = holderIDs[j], holderIDs[i] })
+				c.setRole(false)
+				c.commitOnHolders(holderIDs, holderIDs[:2])
+				remainingStepCount := random.IntN(5)
+				c.requireRecoveryFromRandomStarts(random, 1, holderIDs[2], nil, func() {
+					if remainingStepCount--; remainingStepCount == -1 {
+						c.lostNodeID.Store(holderIDs[0])
+						c.nodes[holderIDs[0]].crash(simnet.CrashSilently)
+					}
+					c.dropRandomPositionQueries(random)
+				})
+				checkValues(t, c.waitForLeader(1, 5*time.Second), "acknowledged")
+			})
+		})
+	}
+}
+
 // requireRecoveryFromRandomStarts crashes and fences nodes at random, and starts them while links fail, most often those of holderID.
 // It calls setFilter at each change of the links. Once every node runs and the network has healed, groupID must converge.
 // leaderFences are the fences against node 1.
@@ -65,8 +90,10 @@ func (c *testCluster) requireRecoveryFromRandomStarts(
 		if c.getProcess(nodeID) == nil {
 			delay := time.Duration(random.IntN(3)*random.IntN(2000)) * time.Millisecond
 			starts.Go(func() {
-				time.Sleep(delay)
-				if err := c.nodes[nodeID].start(); err != nil {
+				if time.Sleep(delay); nodeID == c.lostNodeID.Load() {
+					return
+				}
+				if err := c.nodes[nodeID].start(); err != nil && nodeID != c.lostNodeID.Load() {
 					c.t.Errorf("start node_id=%d: %v", nodeID, err)
 				}
 			})

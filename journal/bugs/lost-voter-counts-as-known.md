@@ -15,6 +15,8 @@
   | The loss outdates the earlier responses | The leader committed after the holder had responded | `TestLossOfTheLeaderOutdatesTheEarlierResponses` |
   | A lost voter's provisional response is void | A second old disk promised a term, and its loss made that promise count | `TestProvisionalResponseOfALostVoterProvesNothing` |
 
+- **Random schedules:** `TestRandomRollbacksBesideALostVoter` failed 38 of 600 seeds without these rules, and none of 4,000 with them. A variant with images
+  from before a split or a membership change passed 1,500 seeds.
 - **Cost:** if two of five stores stay down and a third has crashed, declaring one of the two lost no longer suffices. `perkv status` names the other.
   Groups of three are unaffected: there, the lost and the restarted store are a majority, which is reported as an incident.
 - **What failed:** the first fix woke only the queries of a newly required peer that had never responded. One whose last response was inconclusive stayed paused, and

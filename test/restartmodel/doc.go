@@ -10,6 +10,6 @@
 //   - A restarted voter collects either responses or promises, although the implementation has a response before each promise.
 //   - An old disk may precede the split or the change that made the group large. Its voter then knows no other voter as such.
 //
-// It omits concurrent membership changes, two candidates in one term, the lifting of fences and the lowering of vote floors. The tests of
-// internal/multiraft and the simulation cover those.
+// It omits concurrent membership changes, two candidates in one term, the lifting of fences, the lowering of vote floors, and the end of
+// the wait for a lost voter. The tests of internal/multiraft and the simulation cover those.
 package restartmodel

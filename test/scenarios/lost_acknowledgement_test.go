@@ -155,6 +155,26 @@ func TestOldDiskBesideALostStoreAmongFiveReplicasLosesNoCommit(t *testing.T) {
 	})
 }
 
+func TestDeclaringBothAbsentStoresOfFiveLostEndsTheWait(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	runWithFiveReplicas(t, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		stores := s.ListStores()
+		firstID, secondID := s.FindNodeID(stores[0]), s.FindNodeID(stores[1])
+		for _, store := range stores[:3] {
+			store.CutPower(0)
+		}
+		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, firstID) }))
+		s.Require(stores[2].Start())
+		s.WaitForProblem(fmt.Sprint("wait for store ", secondID))
+		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, secondID) }))
+		s.RequireDuration(5*time.Second, s.CheckValues)
+		s.Require(stores[0].Start())
+		s.Require(stores[1].Start())
+	})
+}
+
 // Two members lose a hold that a bare majority has. The other holders are down, and no store can reveal the old disks.
 func TestOldDisksOfAMinorityOfMetaMembersLoseNoHold(t *testing.T) {
 	testtier.RequireIntegration(t)

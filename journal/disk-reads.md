@@ -98,3 +98,15 @@ release's; 1.11 is 90% of its speed. The host delayed the new build's vCPUs more
 
 Searches of the lock tree were a quarter of the servers' CPU in large transactions and deletes. With path hints in trees of 512 locks or more, the servers' CPU for those benchmarks fell from
 1.05-1.09 times the release's to 0.97, with both builds running at once on the same 3 vCPUs. A small read's client now asks the followers itself, which moves about 9 µs from the servers to it.
+
+With the hints, on 8 reserved vCPUs of a busy machine, three runs of the release and two of the new build:
+
+| Workload | Ratio of wall time |
+| --- | --- |
+| Transactions of 1 key; of 10; of 500 to 500,000 | 1.06; 1.27; 0.89-1.02 |
+| Transactions of 1 and of 10 keys, nine more pairs on 3 shared vCPUs | 1.00; 1.10 |
+| Sequential inserts | 0.92-0.97 |
+| Deletes; with the first scan after them | 1.17; 1.04 |
+
+The release ends its deletes with work outstanding, which its first scan then pays for. The cause for 10 keys was not found: the servers' CPU is lower than the release's. Small reads,
+reverse scans and writes of 4 MiB were not timed again on idle cores. With both builds at once on shared vCPUs their wall times were 0.86-0.93, 0.87-1.03 and 0.90 of the release's.

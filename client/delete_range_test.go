@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"sync"
 	"testing"
 	"time"
 
@@ -122,6 +123,29 @@ func TestDeleteRangeFinishesBesideSteadyConditionsOnItsKeys(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		f.requireSuccess(f.client.DeleteRange(f.newDeadline(5*time.Second), nil, []byte("z")))
 		f.requireKeys("z")
+	})
+}
+
+// Each condition begins after the deletion has locked its key, and so aborts that transaction of low priority.
+func TestDeleteRangeFinishesIfConditionsAbortItsTransactions(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.commitWrites("old", "a", "j", "q")
+		var conditions sync.WaitGroup
+		defer conditions.Wait()
+		f.filterFrames(transport.MethodPrewrite, func(frame simnet.FrameInfo) simnet.Action {
+			request := new(pb.PrewriteRequest)
+			if frame.IsReply() || request.UnmarshalVT(frame.Payload) != nil || string(request.PrimaryKey) != "a" || string(request.Mutations[0].Key) == "a" {
+				return simnet.Action{}
+			}
+			conditions.Go(func() {
+				time.Sleep(10 * time.Millisecond)
+				_, _ = f.observer.ExecuteBatch(f.ctx, client.RequireKey([]byte("a")), client.SetValue([]byte("b"), nil)) // It fails after the deletion.
+			})
+			return simnet.Action{Delay: 30 * time.Millisecond}
+		})
+		f.requireSuccess(f.client.DeleteRange(f.newDeadline(5*time.Second), nil, nil))
+		conditions.Wait()
+		f.requireKeys("b")
 	})
 }
 

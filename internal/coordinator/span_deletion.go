@@ -84,7 +84,8 @@ func (c *Coordinator) DeleteSpan(ctx context.Context, deletion SpanDeletion) err
 			if d.StepTimeout > 0 && time.Since(progressTime) > d.StepTimeout {
 				return kv.NewError(pb.Code_CODE_OVERLOADED, "the deletion has conflicted for %s: %v", d.StepTimeout, err)
 			}
-			if kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) && d.avoidConflict(ctx, time.Since(startTime)) {
+			isContended := kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) || kv.HasCode(err, pb.Code_CODE_ROLLED_BACK)
+			if isContended && d.avoidConflict(ctx, time.Since(startTime)) {
 				continue
 			}
 			if err := backoff.Wait(ctx); err != nil {
@@ -96,7 +97,7 @@ func (c *Coordinator) DeleteSpan(ctx context.Context, deletion SpanDeletion) err
 	}
 }
 
-// avoidConflict follows a conflict with a transaction that has only locked a key, as a condition of a batch does. Steady ones would abort
+// avoidConflict follows an abort by a transaction that may have only locked a key, as a condition of a batch does. Steady ones would abort
 // every attempt, so it isolates that key and then waits in its queue. It reports whether the next attempt can begin at once.
 func (d *deletionState) avoidConflict(ctx context.Context, attemptDuration time.Duration) bool {
 	if d.keyLimit > 1 {

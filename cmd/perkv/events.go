@@ -6,13 +6,37 @@ import (
 	"io"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/eventlog"
 )
 
+// sinceFlag is a positive duration, or the time since a value of a timestampFlag.
+type sinceFlag time.Duration
+
+// Decode implements kong.MapperValue.
+func (f *sinceFlag) Decode(ctx *kong.DecodeContext) error {
+	text, err := popName(ctx, "duration")
+	if err != nil {
+		return err
+	}
+	duration, err := parseDuration(text)
+	if err != nil {
+		currentTime := time.Now()
+		if ts, timeErr := parseTimestamp(text, currentTime); timeErr == nil {
+			duration = currentTime.Sub(ts.GetTime()).Round(time.Millisecond)
+		}
+	}
+	if *f = sinceFlag(duration); duration <= 0 {
+		return fmt.Errorf("got %q: expected a positive duration such as 1h, or a past time with its zone such as 2030-01-31T14:30:00Z", text)
+	}
+	return nil
+}
+
 type eventsCommand struct {
-	Since positiveDuration `default:"1h" help:"How far to look back. The servers keep 24h."`
+	Since sinceFlag `default:"1h" help:"How far to look back: a duration or a time. The servers keep 24h."`
 	connectionFlags
 	outputFlags
 }

@@ -28,6 +28,11 @@ func TestEventsAndTheDashboardNameAStoppedProcess(t *testing.T) {
 		sendSignal(t, node.PID, syscall.SIGCONT)
 		waitForPause(t, s, cluster, node, pauseTime)
 	}
+	for _, since := range []string{"10m ago", time.Now().Add(-time.Hour).Format(time.RFC3339)} {
+		if listing := s.runCommand("events", "--since", since); !strings.Contains(listing, "the process did not run") {
+			t.Errorf("--since %q lists %q: expected the pause", since, listing)
+		}
+	}
 	if listing := s.runCommand("events", "--since", "2 days"); !strings.Contains(listing, "the process did not run") {
 		t.Errorf("listing=%q: expected the pauses", listing)
 	}

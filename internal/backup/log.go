@@ -65,9 +65,9 @@ type logBlock struct {
 }
 
 func (b logBlock) listChanges() []kv.Change {
-	changes := make([]kv.Change, b.changeCount)
+	changes, remainder := make([]kv.Change, b.changeCount), b.encoded
 	for index := range changes {
-		b.encoded, _ = kv.CutChange(b.encoded, &changes[index])
+		remainder, _ = kv.CutChange(remainder, &changes[index])
 	}
 	return changes
 }

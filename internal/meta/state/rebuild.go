@@ -87,6 +87,10 @@ func (r Remains) RebuildState(metaEpoch uint32, minTimestamp kv.Timestamp) *Rebu
 	}
 	d := Draft{State{cmp.Or(rebuild.Source.GetState().CloneVT(), &pb.MetaState{})}}
 	settings := d.GetSettings()
+	if kv.CompareEntries(summary.GetEntry(), getEntry(d.MetaState)) > 0 {
+		// A lost store may have returned since, unless it is fenced. It may then have the only copy of a commit or of the last summary.
+		d.LostNodeIds = slices.DeleteFunc(d.LostNodeIds, func(nodeID kv.NodeID) bool { return !d.GetNode(nodeID).GetIsFenced() })
+	}
 	r.restoreNodes(d, summary)
 	if summary != nil {
 		d.Witnesses = summary.Witnesses

@@ -49,7 +49,7 @@ func TestCompleteTSCoversADelayedOnePhaseCommit(t *testing.T) {
 		resolution := &pb.LockResolution{StartTs: later.StartTS, CommitTs: laterTS, Keys: [][]byte{[]byte("b")}}
 		s.Require(s.CallNode(s.Context, lost[0], transport.MethodResolveLocks,
 			&pb.ResolveLocksRequest{Resolutions: []*pb.LockResolution{resolution}}, &pb.Empty{}))
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(300 * time.Millisecond) // The survivor gets the entry, and then the notice of its commit.
 		isSurvivorCutOff.Store(true)
 		s.Network.ReleaseHeldFrames()
 		err := <-result

@@ -77,6 +77,7 @@ func (o *Options) confirmPromotion(ctx context.Context, session *admin.Session) 
 	if record.GetState().GetPhase() != pb.RestorePhase_RESTORE_PHASE_FINISHED {
 		return Promotion{}, errNotStandby
 	}
+	o.reportEvent("the cluster was already writable, after an earlier promotion or restore: if you expected a standby, check --endpoints")
 	return Promotion{record.SourceClusterId, record.AppliedTs}, o.setRangeState(ctx, session, record.State)
 }
 

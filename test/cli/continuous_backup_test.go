@@ -177,6 +177,8 @@ func TestClusterStartRestartsAStandby(t *testing.T) {
 	lastTS := source.putKey("step", "after")
 	standby.waitForStandby(lastTS)
 	standby.requireRowsOf(source, lastTS)
+	standby.runCommand("promote")
+	standby.waitForExit(standby.startCommand("promote"), 0, "already writable")
 }
 
 func TestBackupFlagsThatContradictEachOtherAreRefused(t *testing.T) {

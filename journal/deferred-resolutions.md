@@ -27,7 +27,7 @@ an earlier reader, no suspension after a flush, a deferred rollback, and a lost 
 ## Point reads pass a committed lock
 
 The leader now marks a secondary lock with its commit timestamp when it evaluates the resolution, and a point read takes the value from the lock. Only
-writers and scans still end a deferral, so the delay is 50 ms. That suits ranges that see few commands. Three stores, 200 ranges and 8 cores, alternately:
+writers and scans still end a deferral, so the delay can be longer. That suits ranges that see few commands. Three stores, 200 ranges and 8 cores, alternately:
 
 | Build | Entries for each transfer | Transfer p99, ms |
 | --- | --- | --- |
@@ -36,4 +36,4 @@ writers and scans still end a deferral, so the delay is 50 ms. That suits ranges
 | The mark, 50 ms | 1.97, 1.95 | 47, 73 |
 
 The mark alone saves no entry, although each flush also suspends eight deferrals. Prewrites and commits alone are 1.9 commands. The difference in throughput
-was below the noise. A scan that merged locks into its rows was not built: scans are a tenth of the reads.
+was below the noise. The delay is 20 ms: with 50, a caller that rewrote its keys every 30 ms waited a further round trip in every ninth batch. A scan that merged locks into its rows was not built: scans are a tenth of the reads.

@@ -6,7 +6,7 @@ import (
 )
 
 // MaxProposalDelay bounds the wait of a deferred proposal.
-const MaxProposalDelay = 50 * time.Millisecond
+const MaxProposalDelay = 20 * time.Millisecond
 
 // deferredProposers lists the groups of one loop that may have deferred proposals. One timer flushes them all, so that their
 // entries share a sync and a frame to each peer.

@@ -25,8 +25,10 @@ import (
 //  2. The commit timestamps of a round ascend in the order of evaluation, and are fetched after all of its keys are locked.
 //  3. A failed operation is reported only if the queued key has had its value since the request's start timestamp.
 const (
-	maxRoundCallCount  = 256
-	maxQueuedCallCount = 4 * maxRoundCallCount // For each key.
+	// A round may get only one turn for each group of another home that uses its key, and must then serve all that have arrived.
+	maxRoundCallCount  = 2048
+	maxRoundSize       = 1 << 20               // Of the keys and values of the operations.
+	maxQueuedCallCount = 2 * maxRoundCallCount // For each key.
 	queueShardCount    = 256
 )
 
@@ -60,15 +62,20 @@ func (t *commitQueueTable) joinQueue(c *operationsCall) (isLeader, isQueued bool
 	return !isRunning, isQueued
 }
 
-// takeCalls moves the first waiting calls with the queued key of calls[0] to calls, up to maxRoundCallCount.
+// takeCalls moves the first waiting calls with the queued key of calls[0] to calls, up to maxRoundCallCount and maxRoundSize.
 func (t *commitQueueTable) takeCalls(calls []*operationsCall) []*operationsCall {
 	leader := calls[0]
 	shard := &t.shards[leader.queuedHash%queueShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	queue, count := shard.queues[leader.queuedHash], 0
-	for count < len(queue) && len(calls)+count < maxRoundCallCount && bytes.Equal(queue[count].getQueuedKey(), leader.getQueuedKey()) {
-		count++
+	queue, count, size := shard.queues[leader.queuedHash], 0, 0
+	for _, c := range calls {
+		size += c.plan.Size
+	}
+	for ; count < len(queue) && len(calls)+count < maxRoundCallCount; count++ {
+		if size += queue[count].plan.Size; size > maxRoundSize || !bytes.Equal(queue[count].getQueuedKey(), leader.getQueuedKey()) {
+			break
+		}
 	}
 	calls = append(calls, queue[:count]...)
 	shard.queues[leader.queuedHash] = slices.Delete(queue, 0, count)

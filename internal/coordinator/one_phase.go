@@ -89,7 +89,8 @@ func (c *Coordinator) tryOnePhaseCommit(ctx context.Context, state *commitState)
 	case err == nil || routing.MayHaveApplied(err):
 		state.mayHaveCommitted = true
 		return 0, nil
-	case routing.IsTransient(err):
+	case routing.IsTransient(err),
+		kv.HasCode(err, pb.Code_CODE_KEY_LOCKED) && kv.ConvertError(err).Timestamp == state.StartTS: // A repeated external request has prewritten it.
 		return 0, nil
 	default:
 		return 0, err

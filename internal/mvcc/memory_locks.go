@@ -52,7 +52,9 @@ func (r *Range) EvaluateOnePhaseCommits(effects *Effects, commits []OnePhaseComm
 	for index := range locks {
 		// The coordinator has given this request up and has prewritten the key. Its commit request decides the transaction.
 		if lock := &locks[index]; r.locks.getLock(lock.Key, lock.keyHash) != nil {
-			return kv.NewError(pb.Code_CODE_KEY_LOCKED, "one-phase commit of start_ts=%d: key=%q is already prewritten", lock.StartTS, lock.Key)
+			err := kv.NewError(pb.Code_CODE_KEY_LOCKED, "one-phase commit of start_ts=%d: key=%q is already prewritten", lock.StartTS, lock.Key)
+			err.Timestamp = lock.StartTS
+			return err
 		}
 	}
 	if err := r.locks.addMemoryLocks(locks, term); err != nil {

@@ -107,7 +107,10 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 		for index, mutation := range mutations {
 			keys[index] = mutation.Key
 		}
-		_ = s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, keys) // Remaining locks expire.
+		err := s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, keys) // After a failure, the remaining locks expire.
+		if kv.HasCode(err, pb.Code_CODE_ALREADY_COMMITTED) {                               // An earlier attempt has committed, and a check of absence has failed since.
+			return &kvrpcpb.PrewriteResponse{OnePcCommitTs: kv.ConvertError(err).Timestamp}, nil
+		}
 	}
 	return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{keyError}}, nil
 }

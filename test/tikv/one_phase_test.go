@@ -103,3 +103,20 @@ func TestOnePhaseCommitWithoutMajorityIsUndetermined(t *testing.T) {
 	}
 	f.requireRows(f.getTimestamp(), map[bool]string{true: "a=1", false: "a=0"}[commitTS != 0])
 }
+
+func TestRepeatedOnePhaseCommitSucceedsAfterItsCheckedKeyIsWritten(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{}, "m")
+	request := &kvrpcpb.PrewriteRequest{
+		StartVersion: f.getTimestamp(), PrimaryLock: []byte("a"), LockTtl: longLockTTLMS, TryOnePc: true,
+		Mutations: []*kvrpcpb.Mutation{{Key: []byte("a"), Value: []byte("1")}, {Key: []byte("z"), Op: kvrpcpb.Op_CheckNotExists}},
+	}
+	first, err := f.connectStore().KvPrewrite(f.ctx, request)
+	f.requireSuccess(err)
+	f.requireSuccess(f.beginTransaction("2", "z").Commit(f.ctx))
+	second, err := f.connectStore().KvPrewrite(f.ctx, request)
+	if f.requireSuccess(err); first.OnePcCommitTs == 0 || second.OnePcCommitTs != first.OnePcCommitTs {
+		t.Fatalf("first=%v second=%v: expected the same commit timestamp", first, second)
+	}
+}

@@ -19,10 +19,12 @@ const (
 	// at most that of maxLatency, however large the backlog of a failover is.
 	minLatency = 50 * time.Millisecond
 	maxLatency = 150 * time.Millisecond
-	// A call also spends about runQueueWaitsPerCall delays of the run queue in the client, which extend both latencies by up to
+	// A call also spends about runQueueWaitsPerCall delays of the run queue in the client, which extend maxLatency by up to twice
 	// maxClientLatency. Where arrivals fill that queue, a limit that ignored them would lower the throughput, and so itself.
 	runQueueWaitsPerCall = 4
 	maxClientLatency     = 300 * time.Millisecond
+	// For storeSignMemory after a store's sign of overload, the client's own CPUs are not taken for the bottleneck.
+	storeSignMemory = time.Second
 	// throughputMemory is the time constant with which the recent throughput follows a fall. It outlasts a failover.
 	throughputMemory = 3 * time.Second
 	// Rejections lower the limit by the rejected share of the work, and at most by decreaseFactor.
@@ -89,7 +91,9 @@ type controlState struct {
 
 	// From the last sample.
 	isOracleStalled, isCongested bool
-	clientLatency                time.Duration
+	runQueueDelay, clientLatency time.Duration
+
+	storeSignTime time.Duration // The remainder of storeSignMemory.
 
 	standingTime    time.Duration // Since the queue was last empty, without the delays of the controller itself.
 	peakWaiterCount int64         // Since then.
@@ -99,7 +103,12 @@ type controlState struct {
 // updateState lowers the limit after a sign of overload, and otherwise raises it.
 func (s *controlState) updateState(sample loadSample) {
 	s.isOracleStalled, s.isCongested = sample.isOracleStalled, sample.isCongested
-	s.clientLatency = min(runQueueWaitsPerCall*max(sample.runQueueDelay-maxRunQueueDelay, 0), maxClientLatency)
+	sustainedDelay := min(sample.runQueueDelay, s.runQueueDelay) // One collection can delay a whole interval.
+	s.runQueueDelay, s.clientLatency = sample.runQueueDelay, min(runQueueWaitsPerCall*max(sustainedDelay-maxRunQueueDelay, 0), maxClientLatency)
+	s.storeSignTime -= sample.duration
+	if sample.isCongested || sample.rejectionCount > 0 {
+		s.storeSignTime = storeSignMemory
+	}
 	if s.isOracleStalled {
 		// Calls that need a timestamp lose no time in the queue. The interval says nothing about the capacity.
 		s.calmIntervals, s.limit = 0, cmp.Or(s.limit, max(sample.inFlightCount, minLimit))
@@ -122,7 +131,11 @@ func (s *controlState) updateState(sample loadSample) {
 		// The limit only keeps the run queue from growing without bound. A lower one would give the CPUs to the
 		// application's arrivals and to their rejection, and lower the throughput from which the next limit follows.
 		s.calmIntervals = 0
-		s.setLimit(max(min(s.getMaxLimit(), cmp.Or(s.limit*fastGrowthFactor, noLimit)), minLimit))
+		growthFactor := fastGrowthFactor
+		if s.storeSignTime > 0 {
+			growthFactor = 1
+		}
+		s.setLimit(max(min(s.getMaxLimit(), cmp.Or(s.limit*growthFactor, noLimit)), minLimit))
 	case s.limit == 0 || s.calmIntervals >= releaseIntervals:
 		s.limit = 0
 	case s.calmIntervals >= slowGrowthIntervals:
@@ -164,7 +177,7 @@ func (s *controlState) setLimit(limit float64) {
 	if s.isCongested {
 		floor = minCongestedLimit
 	}
-	s.limit = max(limit, s.throughput*(minLatency+s.clientLatency).Seconds(), floor)
+	s.limit = max(limit, s.throughput*minLatency.Seconds(), floor)
 }
 
 // progress is the new work that had finished at one time.

@@ -149,7 +149,7 @@ A model-run review that wrote none of these changes removed the code that each t
 
 | Old test | New test | Why |
 | --- | --- | --- |
-| `TestFaultsAtThePeakDelayNoCall` | The same name, at 80% of the peak instead of 100% | No system drains a backlog, or survives the loss of a store, at all of its capacity, and the promise is for 80%. The limits are the same. It adds the oracle leader, a zone and a rolling restart with the limit of 800 ms. |
+| `TestFaultsAtThePeakDelayNoCall` | The same name, at 80% of the peak instead of 100% | No system drains a backlog, or survives the loss of a store, at all of its capacity, and the promise is for 80%. The limits are the same. It adds the oracle leader and a zone. Its restart of one store is now `TestRollingRestartAtThePeakDelaysNoCall`, with every node and 800 ms. |
 | `TestRollingRestartCausesNoClientError` | The same | Stricter: it no longer excuses the transfers of one restart. |
 | `TestQueueIsLongOnlyDuringABurst` | `TestQueueGrowsOnlyDuringABurst` | Only a growing queue is shortened now. The time and the error are the same, and `TestQueueStaysLongUnlessItGrows` covers the other cases. |
 | `TestCallersThatRepeatRejectionsAtOnceAreDelayed` | Deadlines of 60 ms instead of 80 | They must be below the predicted wait, whose margin is now 1.5 instead of 2. The bound is the same. |

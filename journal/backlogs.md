@@ -43,7 +43,8 @@ that rejects one direction would otherwise fence and unfence a running peer on e
 ## Clients that their own arrivals saturate
 
 With 16 client processes on 10 vCPUs, ten times the peak left 22 to 39% of it. The generators took every CPU, a goroutine waited 100 to 200 ms for its turn, and a call needs
-about four turns. A limit of 150 ms of throughput then lowers the throughput, until it reaches its minimum. Both bounds now add that wait.
+about four turns. A limit of 150 ms of throughput then lowers the throughput, until it reaches its minimum. The upper bound now adds that wait, unless a store has shown overload in the last second. **Wrong guess:** adding it to the lower bound too, from a single interval. One collection could then raise the
+limit fivefold in front of saturated stores, and `TestOP5OverloadKeepsThroughputAndRecovers` kept 88, 80 and 77%.
 
 The delay of rejections, which protects a client from callers that repeat them at once, cost such a process 14% of its CPU time and 65,536 stacks in each collection. It now ends
 when it adds goroutines. **Wrong guess:** ending it for 1 s on that sign alone. The callers of a closed loop also add goroutines while they start, and then made 975,000
@@ -56,4 +57,13 @@ In virtual time with 20 ms of delay, the longest wait for a timestamp was 555 to
 
 ## Results
 
-RESULTS
+All runs have merchant skew. Unless stated, they had 8 otherwise idle vCPUs of a machine whose disk other jobs shared.
+
+| Test | Setup | Result |
+| --- | --- | --- |
+| Three times the peak | 3 stores on 4 vCPUs, two clients on 4 | 97, 95 and 92% of the peak. One run had 2.7 times its earlier p99 in the seventh second afterwards. |
+| 1.5, 3 and 10 times, one client | An idle 32-core machine: 3 stores on 6 vCPUs, the client on 10; before the changes for saturated clients | 95, 106, 94%; 94, 103, 97%; **76**, 109, 97% |
+| The same with 16 client processes | The same | 97, 98, 98%; 113, 92, 102%; **22, 27, 39%** |
+| 40,000 callers that repeat rejections | Everything on 3 shared vCPUs, one run | No rejection. 14,300 commits/s from the third second on, against 19,200 with 2,048 callers in another run. The slowest call took 3.9 s instead of 14.5. |
+
+**Not kept:** resuming reads through the retry queue too. A read learns of the new leader only by its own attempt, so in a test of 3,000 reads, half still reached the store before the limit held.

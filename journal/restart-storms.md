@@ -70,7 +70,9 @@ while failing its calls was not built: a server that is always a second late wou
 | Before | 3, 87% | Not within 70 s |
 | Without the pacing of heartbeats and the rule on proxies | 4, 78% | 38 s |
 | All changes | 5, 68% | 6.6 s |
-RESTART_ROWS
+| All changes, three restarts in a row | 6, about 55% | 8.5, 8.4 and 8.0 s |
+
+On those 6 cores, the loss and return of the oracle leader's zone failed no call, and the longest took 1.3 and 0.7 s.
 
 **Wrong guess.** The dropped connections were taken for the whole cause. With only the longer silence limits and the cheaper evaluation, the stores still spent half of their time on queries.
 That run had 3 cores for stores that idle on 3.8, so it could not have recovered anyway. Idle CPU time, mostly the heartbeats between stores, is now the bound.

@@ -79,10 +79,10 @@ func TestOP5OverloadKeepsThroughputAndRecovers(t *testing.T) {
 	if peakMemory > *memoryLimit {
 		t.Errorf("expected at most %d MiB", *memoryLimit>>20)
 	}
-	var violation error
-	if share < 0.8 {
-		violation = errors.New("expected at least 0.8 of the peak")
+	if share < 0.85 {
+		t.Error("expected at least 0.85 of the peak")
 	}
+	var violation error
 	var normalP99MS float64
 	for _, sample := range base.Timeline[:leadSeconds] {
 		normalP99MS = max(normalP99MS, sample.TransferP99MS)
@@ -96,5 +96,5 @@ func TestOP5OverloadKeepsThroughputAndRecovers(t *testing.T) {
 				fmt.Errorf("after the recovery %+v: expected at most twice transfer_p99_ms=%.1f", sample, normalP99MS))
 		}
 	}
-	knownbug.TolerateMissedTarget(t, "an overload sometimes commits too little or recovers late", violation)
+	knownbug.TolerateMissedTarget(t, "the p99 sometimes recovers late from an overload", violation)
 }

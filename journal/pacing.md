@@ -64,7 +64,37 @@ With 24, a leader's round serves few reads and takes two writes, whereas a clien
 
 The oracle keeps its exception. Without it the last row had 2.7 ms and 749 us, and saturated clusters gained nothing.
 
+## What still grows with the cluster
+Stores as processes on 8 idle cores, with 8 ranges each, 8 clients and 4,096 callers, in a private network namespace. One run each. Counts are for one transfer.
+
+| Stores | Transfers/s | Entries | Raft messages | Syncs | Socket writes: servers, clients | Oracle requests | Sockets of a store |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 29,438 | 0.17 | 0.4 | 0.03 | 1.3, 0.9 | 0.23 | 27 |
+| 24 | 17,613 | 1.2 | 3.3 | 0.27 | 5.2, 1.9 | 0.48 | 93 |
+| 60 | 7,876 | 1.9 | 6.9 | 1.15 | 11.7, 2.9 | 0.71 | 126 |
+
+Most of that growth is lost batching: one of the 60 stores handles 130 transfers/s, and one of the 3 nearly 10,000. At 16 transfers/s for each store,
+where nothing merges, 3 and 24 stores both took 20 Raft messages and 9 syncs. Placement bounds a store's Raft peers, and so its heartbeats.
+
+| Grew with the number of stores | Now |
+| --- | --- |
+| A timer and a goroutine for each connection with pending calls, 40 wake-ups a second | One for each process |
+| A pong on each busy connection, 10 writes a second | It shares the write of a reply |
+| Oracle requests: each process sends about one in a round trip | Unchanged. The oracle's [rate limit](oracle-confirmation.md#pacing-and-relays) bounds them |
+| Connections between all pairs of stores, for homes and status requests | Unchanged. Since hot keys are queued at their leaders, they carry 0.2 frames for a transfer |
+
+The first two were not timed by themselves. Commit index updates now wait 200 ms for an append instead of 40. With 133 leaders on a store, a range gets an
+entry about every 40 ms, so many of them had been separate messages. Code that waits for the followers of an idle range to apply must
+call `AnnounceCommitIndex`: range checks had become four times slower without it.
+
+## One stream for each pair of stores
+Not built. A store exchanges Raft frames with at most 8 peers, and now sends few requests to any store, so a merged stream has little to merge. What remains is
+that a Raft stream is one-way, and Linux acknowledges at least every second small segment with a packet. Those acknowledgements were 14% of all packets with 3 stores,
+18% with 24 and 24% with 60, and 1.3% of the CPU time on loopback. Delaying them on loopback too (`TCP_QUICKACK`) lost 2 to 6% in three comparisons.
+
 ## Wrong guesses
+- Profile-guided optimization gained nothing again: 179, 177 and 182 us against 179, 179 and 183, with both builds running at once on the same cores.
+- Kernel time slices of 0.2 ms (`sched_setattr`) did not lower the p99, and cost 7% at saturation.
 - A sender that writes to the socket itself, instead of waking the writer, halved a confirmation's round trip at 30,000 transfers/s. At saturation it
   made a third more writes with 24 stores and was 2 to 4% slower. Reads no longer wait for that round trip, so it was not kept.
 - Fewer socket writes should have saved CPU time on one machine. A third fewer saved none, as in two earlier attempts.

@@ -7,3 +7,4 @@
 - **Fix:** that rule protects against a reporter that has restarted and forgotten the floor. If the same process withdraws it, the receiver takes the new response
   as it takes a first one. No cycle can remain, because two processes cannot each have started before the other.
 - **Test:** `TestVotersReleaseAFloorThatTheyHavePassedToEachOther` failed in 10 of 10 runs without the fix, for stores and for meta members.
+  The replicas' floors in a failed repeat of the seed showed the same state. With the fix, 60 repeats passed.

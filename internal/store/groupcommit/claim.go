@@ -124,8 +124,8 @@ func (h *home) newExchange(priority kv.Timestamp, mayRedirect bool) *reserveExch
 // fetchClaims reserves and reads claims, which are in claimFetching: local keys by a direct call, and the others in one
 // parallel round of requests. Only a request for a single claim or a bulk request waits, since a home cannot yield the
 // keys of a request in flight. It reorders claims.
-func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, mayRedirect bool) {
-	localCount, skipsBusyKeys := 0, len(claims) > 1 && !claims[0].isInBulkRequest
+func (h *home) fetchClaims(claims []*claim, terms fetchTerms) {
+	localCount, skipsBusyKeys := 0, len(claims) > 1 && !terms.isBulk
 	for index, c := range claims {
 		if h.Host.IsLeader(c.key) {
 			claims[index], claims[localCount] = claims[localCount], c
@@ -134,7 +134,7 @@ func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, mayRedirect b
 	}
 	prepareExchange := func(claims []*claim) *reserveExchange {
 		slices.SortFunc(claims, func(a, b *claim) int { return bytes.Compare(a.key, b.key) })
-		exchange := h.newExchange(priority, mayRedirect)
+		exchange := h.newExchange(terms.priority, terms.mayRedirect)
 		exchange.request.SkipsBusyKeys = skipsBusyKeys
 		for _, c := range claims {
 			exchange.request.Keys = append(exchange.request.Keys, c.key)
@@ -256,13 +256,14 @@ func (m *member) hasFailedClaim() bool {
 // no chance of a redirect. At the wrong home they would hold one hot key while they wait for another.
 func (h *home) refetchClaim(c *claim) {
 	terms := h.beginRefetch(c, false)
-	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, terms.priority, terms.mayRedirect) })
+	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, terms) })
 }
 
 // fetchTerms are the parameters that the claims of one request share.
 type fetchTerms struct {
 	priority    kv.Timestamp
 	mayRedirect bool
+	isBulk      bool
 }
 
 // beginRefetch puts c in claimFetching, and returns the terms of its request.
@@ -270,7 +271,7 @@ func (h *home) beginRefetch(c *claim, isInBulkRequest bool) fetchTerms {
 	c.state, c.priority, c.isInBulkRequest = claimFetching, h.getOldestPriority(c), isInBulkRequest
 	return fetchTerms{c.priority, !slices.ContainsFunc(h.members, func(m *member) bool {
 		return !m.hasLeft && !m.request.MayRedirect && slices.Contains(m.claims, c)
-	})}
+	}), isInBulkRequest}
 }
 
 // hasOnlyBulkMembers reports whether every remaining member that uses c has usesBulkRequests.
@@ -298,7 +299,7 @@ func (h *home) refetchInBulk(claims []*claim) {
 		claimsByRequest[key] = append(claimsByRequest[key], c)
 	}
 	for key, shared := range claimsByRequest {
-		h.goroutines.Go(func() { h.fetchClaims(shared, key.priority, key.mayRedirect) })
+		h.goroutines.Go(func() { h.fetchClaims(shared, key.fetchTerms) })
 	}
 }
 

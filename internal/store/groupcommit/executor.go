@@ -174,7 +174,7 @@ func (e *Executor) runAttempt(m *member) error {
 		// commit timestamp, which another request in flight would delay.
 		e.Meta.StartPrefetch()
 	}
-	h.fetchClaims(unread, m.priority, m.request.MayRedirect)
+	h.fetchClaims(unread, fetchTerms{m.priority, m.request.MayRedirect, m.usesBulkRequests()})
 	for <-m.signals == signalLead {
 		h.runGroup(m)
 	}

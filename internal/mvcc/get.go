@@ -50,6 +50,9 @@ func (o *ReadOptions) isBlockedBy(lock *Lock, getLock func(key []byte) *Lock) bo
 	if lock == nil || !lock.CanChangeSnapshot(o.ReadTS) || lock.resolvedTS.Load() > o.ReadTS {
 		return false
 	}
+	if _, isIgnored := o.IgnoredStartTS[lock.firstStartTS]; isIgnored && lock.firstStartTS != 0 {
+		return false
+	}
 	if _, isIgnored := o.IgnoredStartTS[lock.StartTS]; isIgnored || !lock.IsLeaderTimed {
 		return !isIgnored
 	}

@@ -120,7 +120,7 @@ func newMemoryLocks(commits []OnePhaseCommit, queuedKey []byte, minCommitTS kv.T
 					Key: keys[len(keys)-len(mutation.Key) : len(keys) : len(keys)], StartTS: request.StartTs, MinCommitTS: minCommitTS,
 					Kind: kind, IsLeaderTimed: true,
 				},
-				keyHash: hashKey(mutation.Key), ttlMS: request.LockTtlMs, appliedAt: now,
+				keyHash: hashKey(mutation.Key), ttlMS: request.LockTtlMs, appliedAt: now, firstStartTS: commits[0].Request.StartTs,
 			})
 			if !isQueued && bytes.Equal(mutation.Key, request.PrimaryKey) {
 				commit.primary = &locks[len(locks)-1]

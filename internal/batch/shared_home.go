@@ -19,7 +19,7 @@ const (
 	sharedHomeCount = 2
 	// minSharingCount is the number of batches in flight to a range from which a shared home is faster than their own homes, and
 	// maxFastPathCount the number from which it is faster than the fast path.
-	minSharingCount, maxFastPathCount = 16, 96
+	minSharingCount, maxFastPathCount = 16, 48
 	// maxSharingRank is that of a key with one hot partner. A key with more needs its own home, where they all meet.
 	maxSharingRank = 2
 	// A hot key joins a shared home once its range has this many batches in flight for each of its own, and returns to its

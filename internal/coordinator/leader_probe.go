@@ -34,6 +34,10 @@ func (c *Coordinator) startLeaderProbe(ctx context.Context, route *routing.Route
 	if c.onePhaseCount.Load() >= minBusyCommitCount {
 		return nil
 	}
+	return c.sendLeaderProbe(ctx, route, primaryKey, startTS)
+}
+
+func (c *Coordinator) sendLeaderProbe(ctx context.Context, route *routing.Route, primaryKey []byte, startTS kv.Timestamp) *leaderProbe {
 	p := &leaderProbe{
 		request: pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, ReadTs: startTS}, result: make(chan error, 1),
 	}
@@ -61,6 +65,7 @@ func (p *leaderProbe) isLeaderConfirmed(ctx context.Context) bool {
 type commitProgress struct {
 	pendingCount atomic.Int32
 	updateTime   atomic.Int64 // In Unix nanoseconds: the last response, or the first request after an idle period.
+	blindWrites  blindWriteHistory
 }
 
 func (c *Coordinator) getCommitProgress(route *routing.Route) *commitProgress {

@@ -67,7 +67,10 @@ func (c *Coordinator) tryOnePhaseCommit(ctx context.Context, state *commitState)
 	count, _ := measureRequest(state.mutations[start:], route.Range.EndKey, describeMutation)
 	local, secondaries := state.mutations[start:start+count], slices.Concat(state.mutations[:start], state.mutations[start+count:])
 	if len(secondaries) == 0 && state.IsFirstStep {
-		return 0, nil // No store has responded to the transaction yet, and a prewrite to an unreachable one fails definitely.
+		state.blindWrites = &c.getCommitProgress(route).blindWrites
+		if !state.blindWrites.isContinuous() {
+			return 0, nil
+		}
 	}
 	c.onePhaseCount.Add(1)
 	defer c.onePhaseCount.Add(-1)
@@ -77,6 +80,8 @@ func (c *Coordinator) tryOnePhaseCommit(ctx context.Context, state *commitState)
 		if isLocked, err := c.prewriteSecondaries(ctx, state, secondaries); !isLocked {
 			return 0, err
 		}
+	} else if state.blindWrites != nil {
+		probe = c.sendLeaderProbe(ctx, route, state.PrimaryKey, state.StartTS)
 	}
 	state.unlocked = local
 	if !probe.isLeaderConfirmed(ctx) || !c.canCommitInOnePhase(route, state.LockTTL) {
@@ -97,6 +102,7 @@ func (c *Coordinator) tryOnePhaseCommit(ctx context.Context, state *commitState)
 	}
 	commitTS := call.Response.(*pb.PrewriteResponse).CommitTs
 	c.recordCommitLatency(time.Since(state.keepAlive.startTime))
+	state.blindWrites.recordCommit()
 	c.ResolveLocksInBackground(state.StartTS, commitTS, appendLockedKeys(make([][]byte, 0, len(secondaries)), secondaries))
 	return commitTS, nil
 }

@@ -22,7 +22,7 @@ func (s *store) startBatches() {
 	transport.Handle(s.listener, transport.MethodCommitOnePhase, transport.Handler[pb.PrewriteRequest, pb.PrewriteResponse]{
 		Serve: s.serveOnePhaseCommit,
 		ServeInline: func(request *pb.PrewriteRequest, responder transport.Responder) bool {
-			return s.rejectOnePhaseCommit(responder, request.StartTs, false)
+			return s.rejectOnePhaseCommit(responder, request.StartTs, request.IsFirstStep)
 		},
 	})
 	transport.Handle(s.listener, transport.MethodPrewriteOperations, transport.Handler[pb.OperationsRequest, pb.ExecuteBatchResponse]{

@@ -40,6 +40,11 @@ func TestOP5FullStoreRefusesOnlyNewWork(t *testing.T) {
 			s.T.Errorf("refused_count=%g: expected %d", refusedCount, excessCount)
 		}
 
+		s.RequireCode(s.CallNode(s.Context, leader, transport.MethodCommitOnePhase, &pb.PrewriteRequest{
+			StartTs: s.GetTimestamp(), PrimaryKey: []byte("c"), Mutations: []*pb.Mutation{{Key: []byte("c")}},
+			LockTtlMs: 1000, IsLeaderTimed: true, IsFirstStep: true,
+		}, &pb.PrewriteResponse{}), pb.Code_CODE_OVERLOADED)
+
 		// Without latency no deadline falls while a batch is in flight, which would make its outcome unknown.
 		s.Network.SetLink(scenario.ClientHost, leader.Name, simnet.Link{})
 		s.Network.SetLink(leader.Name, scenario.ClientHost, simnet.Link{})

@@ -117,6 +117,25 @@ func TestDeleteJobIsPacedOnlyBesideOtherWork(t *testing.T) {
 	}
 }
 
+// Each store that leads one of the two ranges follows the other, and applies the small prewrites of its primaries.
+func TestDeleteJobOnSeveralRangesDoesNotYieldToItself(t *testing.T) {
+	const transactionCount, keyCount = 60, 3 * admission.PacedWriteKeyCount
+	runWithDefaults(t, func(f *fixture) {
+		f.requireReaderValues(f.beginWrites(f.client, ""), "", "a", "z")
+		prewriteCount := f.filterFrames(transport.MethodPrewrite, nil)
+		for transactionIndex := range transactionCount {
+			transaction, prefix := f.beginWrites(f.client, ""), []string{"account", "row"}[transactionIndex%2]
+			for index := range keyCount {
+				f.requireSuccess(transaction.DeleteKey(fmt.Appendf(nil, "%s/%04d/%04d", prefix, transactionIndex, index)))
+			}
+			f.requireSuccess(getError(transaction.Commit(f.ctx)))
+		}
+		if count := prewriteCount.Load(); count != 2*transactionCount {
+			f.Errorf("prewrite_count=%d: expected %d, one for each primary and one for the other keys", count, 2*transactionCount)
+		}
+	})
+}
+
 // delayPrewrites makes each prewrite of f.client take delay.
 func (f *fixture) delayPrewrites(delay time.Duration) {
 	f.filterFrames(transport.MethodPrewrite, func(frame simnet.FrameInfo) simnet.Action {

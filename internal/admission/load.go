@@ -22,6 +22,8 @@ const (
 	// A store has normal work while it starts minNormalWorkCount requests in a normalWorkWindow.
 	minNormalWorkCount = 20
 	normalWorkWindow   = time.Second
+	// Normal work has stopped once none starts for minIdleTime, and for longer than minNormalWorkCount requests took before.
+	minIdleTime = 200 * time.Millisecond
 )
 
 // measureRunQueueDelay returns the time that the goroutines which are runnable now take to be scheduled.
@@ -46,10 +48,12 @@ type Load struct {
 	_               [64]byte
 
 	// The fields of HasNormalWork.
-	mutex            sync.Mutex
-	windowStartTime  time.Time
-	windowStartCount int64 // The normalWorkCount at windowStartTime.
-	hadNormalWork    bool  // In the previous window.
+	mutex               sync.Mutex
+	windowStartTime     time.Time
+	windowStartCount    int64     // The normalWorkCount at windowStartTime.
+	previousWindowCount float64   // Scaled to the length of normalWorkWindow.
+	observedCount       int64     // The normalWorkCount at the latest call.
+	observedTime        time.Time // Of the first call that saw observedCount.
 }
 
 // RecordConnection records an accepted connection.
@@ -93,17 +97,23 @@ func (l *Load) IsCongested() bool { return l.isCongested.Load() }
 // RecordNormalWork records the start of a point read or write of normal priority, on a leader or a follower.
 func (l *Load) RecordNormalWork() { l.normalWorkCount.Add(1) }
 
-// HasNormalWork reports whether low-priority work has anything to yield to, in this window or the previous one.
+// HasNormalWork reports whether low-priority work has anything to yield to: this window or the previous one had enough normal
+// work, and that work has not stopped.
 func (l *Load) HasNormalWork() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	count := l.normalWorkCount.Load() - l.windowStartCount
-	if duration := time.Since(l.windowStartTime); duration >= normalWorkWindow {
+	now, totalCount := time.Now(), l.normalWorkCount.Load()
+	if totalCount != l.observedCount {
+		l.observedCount, l.observedTime = totalCount, now
+	}
+	if duration := now.Sub(l.windowStartTime); duration >= normalWorkWindow {
 		if l.windowStartTime.IsZero() {
 			duration = normalWorkWindow
 		}
-		l.hadNormalWork = float64(count)*normalWorkWindow.Seconds() >= minNormalWorkCount*duration.Seconds()
-		l.windowStartTime, l.windowStartCount, count = time.Now(), l.windowStartCount+count, 0
+		l.previousWindowCount = float64(totalCount-l.windowStartCount) * normalWorkWindow.Seconds() / duration.Seconds()
+		l.windowStartTime, l.windowStartCount = now, totalCount
 	}
-	return l.hadNormalWork || count >= minNormalWorkCount
+	count, idleTime := max(l.previousWindowCount, float64(totalCount-l.windowStartCount)), now.Sub(l.observedTime)
+	hasStopped := idleTime >= minIdleTime && count*idleTime.Seconds() > minNormalWorkCount*normalWorkWindow.Seconds()
+	return count >= minNormalWorkCount && !hasStopped
 }

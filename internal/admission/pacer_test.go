@@ -110,3 +110,27 @@ func TestNormalWorkIsNoticedAtOnceAndForgottenAfterAWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestNormalWorkEndsAfterAGapThatItsRateDoesNotExplain(t *testing.T) {
+	for requestCount, expectedIdleTime := range map[int]time.Duration{40: 500 * time.Millisecond, 10_000: minIdleTime} {
+		synctest.Test(t, func(t *testing.T) {
+			var load Load
+			requireNormalWork := func(expected bool) {
+				t.Helper()
+				if load.HasNormalWork() != expected {
+					t.Errorf("request_count=%d: expected has_normal_work=%t", requestCount, expected)
+				}
+			}
+			for range requestCount {
+				load.RecordNormalWork()
+			}
+			requireNormalWork(true)
+			time.Sleep(expectedIdleTime - time.Millisecond)
+			requireNormalWork(true)
+			time.Sleep(2 * time.Millisecond)
+			requireNormalWork(false)
+			load.RecordNormalWork()
+			requireNormalWork(true)
+		})
+	}
+}

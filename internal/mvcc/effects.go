@@ -130,6 +130,15 @@ func (d *decoder) readKeyEffect(header *effectHeader, effect *keyEffect) bool {
 	return !d.isMalformed
 }
 
+// IsPrimaryPrewrite reports whether the encoded effects lock the primary key of one transaction, and do nothing else.
+func IsPrimaryPrewrite(effects []byte) bool {
+	d := decoder{data: effects}
+	header := d.readEffectHeader()
+	var effect keyEffect
+	return header.operation == operationPrewrite && d.readKeyEffect(&header, &effect) && bytes.Equal(effect.key, header.primaryKey) &&
+		!d.readKeyEffect(&header, &effect) && len(d.data) == 0
+}
+
 // fillLock overwrites lock with that of a prewrite. The lock aliases the encoded effect.
 func (e *keyEffect) fillLock(lock *Lock, now time.Time) {
 	header := e.header

@@ -16,7 +16,8 @@ const (
 	// A paced read starts no further unit once its response has maxPacedReplySize bytes.
 	maxPacedReplySize = 256 << 10
 	// A follower cannot see the priority of a command. One below maxNormalCommandSize is not a unit of a large
-	// low-priority transaction, and counts as normal work.
+	// low-priority transaction, and counts as normal work. The exception is the prewrite of a primary alone, with which every
+	// large transaction begins: a job would yield to itself. A small transaction still counts at its commit.
 	maxNormalCommandSize = 2 << 10
 )
 
@@ -36,8 +37,8 @@ func (s *store) exemptRequest() (endExemption func()) {
 }
 
 // recordFollowerCommand makes the store pace the ranges that it leads while it follows ranges with normal work.
-func (s *store) recordFollowerCommand(size int) {
-	if size < maxNormalCommandSize {
+func (s *store) recordFollowerCommand(effects []byte) {
+	if len(effects) < maxNormalCommandSize && !mvcc.IsPrimaryPrewrite(effects) {
 		s.load.RecordNormalWork()
 	}
 }

@@ -134,7 +134,7 @@ func (r *replica) applyEffects() error {
 	if r.view.Load().leadership.IsServing {
 		apply = r.columns.Apply
 	} else {
-		r.store.recordFollowerCommand(len(r.effects[0]))
+		r.store.recordFollowerCommand(r.effects[0])
 	}
 	err := apply(r.effects)
 	clear(r.effects)

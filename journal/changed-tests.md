@@ -155,3 +155,4 @@ A model-run review that wrote none of these changes removed the code that each t
 | `TestQueueIsLongOnlyDuringABurst` | `TestQueueGrowsOnlyDuringABurst` | Only a growing queue is shortened now. The time and the error are the same, and `TestQueueStaysLongUnlessItGrows` covers the other cases. |
 | `TestCallersThatRepeatRejectionsAtOnceAreDelayed` | Deadlines of 60 ms instead of 80 | They must be below the predicted wait, whose margin is now 1.5 instead of 2. The bound is the same. |
 | `TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish`, `TestBusyCPUsAloneNeverLowerTheLimitBelowTheLongestLatency` | The run queue delay is just above 10 ms instead of 20 ms | The excess now raises the limit, which `TestLimitGrowsWhileArrivalsFillTheRunQueue` covers. The expected limits are the same. |
+| `waitForBackup` and the count of windows in the fault rounds | The same | It waits for exactly one window that reaches the present. A base that finished before the log had reached it was a second window for a moment, and failed a run. A gap still fails, at the timeout. |

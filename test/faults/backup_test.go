@@ -42,9 +42,6 @@ func (r *round) startBackup(workload *driver.Driver) (finishBackup func()) {
 	})
 	return func() {
 		windows := r.waitForBackup(options).Windows
-		if len(windows) != 1 {
-			r.t.Fatalf("the backup has the windows %v: expected one, because its hold outlasts every fault", windows)
-		}
 		r.waitUntil("the standby has caught up and is promoted", func(ctx context.Context) error {
 			if status, err := standby.GetStatus(ctx); err != nil || status.Restore == nil || status.Restore.AppliedTS < windows[0].LastTS {
 				return errors.Join(err, errors.New("the standby is behind"))
@@ -86,8 +83,9 @@ func (r *round) waitForBackup(options backup.Options) (listing backup.Listing) {
 		}
 		return retry.WaitUntil(ctx, func() (err error) {
 			listing, err = backup.ListBackup(ctx, options)
-			if count := len(listing.Windows); err == nil && (count == 0 || listing.Windows[count-1].LastTS < endTS) {
-				err = fmt.Errorf("windows=%v: expected them to reach %d", listing.Windows, endTS)
+			// The backup's hold outlasts every fault, so it has no gap. A new base is a second window only until the log reaches it.
+			if err == nil && (len(listing.Windows) != 1 || listing.Windows[0].LastTS < endTS) {
+				err = fmt.Errorf("windows=%v: expected one, which reaches %d", listing.Windows, endTS)
 			}
 			return err
 		})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -20,6 +21,8 @@ const (
 	// minSharingCount is the number of batches in flight to a range from which a shared home is faster than their own homes, and
 	// maxFastPathCount the number from which it is faster than the fast path.
 	minSharingCount, maxFastPathCount = 16, 48
+	// maxProgressInterval is the time without a finished batch after which the batches of a range count as blocked, not as load.
+	maxProgressInterval = 250 * time.Millisecond
 	// maxSharingRank is that of a key with one hot partner. A key with more needs its own home, where they all meet.
 	maxSharingRank = 2
 	// A hot key joins a shared home once its range has this many batches in flight for each of its own, and returns to its
@@ -41,10 +44,32 @@ func WithSharedHomes(ctx context.Context) context.Context {
 }
 
 // inFlightCounts counts a client's batches that may share a home, by a hash of their range.
-type inFlightCounts [1024]atomic.Int32
+type inFlightCounts [1024]inFlightCounter
 
-func (c *inFlightCounts) getCounter(rangeID kv.RangeID) *atomic.Int32 {
+func (c *inFlightCounts) getCounter(rangeID kv.RangeID) *inFlightCounter {
 	return &c[rangeID%kv.RangeID(len(c))]
+}
+
+type inFlightCounter struct {
+	atomic.Int32
+	progressTime atomic.Int64 // When a batch last finished, or started on an idle range, in Unix nanoseconds.
+}
+
+func (c *inFlightCounter) startBatch() {
+	if c.Add(1) == 1 {
+		c.progressTime.Store(time.Now().UnixNano())
+	}
+}
+
+func (c *inFlightCounter) finishBatch() {
+	c.Add(-1)
+	c.progressTime.Store(time.Now().UnixNano())
+}
+
+// isBusy reports whether shared homes are faster than the fast path. Batches also accumulate while they wait for a failed store that
+// is not detected yet. At a home, the next one would lock the keys of a whole group meanwhile.
+func (c *inFlightCounter) isBusy() bool {
+	return c.Load() >= maxFastPathCount && time.Now().UnixNano()-c.progressTime.Load() < int64(maxProgressInterval)
 }
 
 // hotKeyLoad decides whether a client's batches for one hot key share a home. Most hot keys have only a few batches in

@@ -64,6 +64,9 @@ All runs have merchant skew. Unless stated, they had 8 otherwise idle vCPUs of a
 | Three times the peak | 3 stores on 4 vCPUs, two clients on 4 | 97, 95 and 92% of the peak. One run had 2.7 times its earlier p99 in the seventh second afterwards. |
 | 1.5, 3 and 10 times, one client | An idle 32-core machine: 3 stores on 6 vCPUs, the client on 10; before the changes for saturated clients | 95, 106, 94%; 94, 103, 97%; **76**, 109, 97% |
 | The same with 16 client processes | The same | 97, 98, 98%; 113, 92, 102%; **22, 27, 39%** |
+| Both again, with the changes for saturated clients | The same. Two of three runs are discarded: the host withheld about 1,140 CPU-seconds, and they committed 10 to 54%. It withheld 168 from the third, whose peaks were low (18,300 and 13,700/s). | One client: 93, 120 and 94%. 16 processes: 120, 93 and 135%. |
+| 1.5, 3 and 10 times, 8 client processes on 5 vCPUs | With those changes | 89, **77**%; 91, 92%; **17, 39, 71%** |
+| SIGKILL of a store, the oracle leader and a zone at 80% of the peak | 6 stores on 5 vCPUs, the client on 3 | Slowest transfer 1.46, 1.06, 0.75 s; 0.91, 1.10, **2.11** s; 0.89, 0.68, 0.73 s. No error. |
 | 40,000 callers that repeat rejections | Everything on 3 shared vCPUs, one run | No rejection. 14,300 commits/s from the third second on, against 19,200 with 2,048 callers in another run. The slowest call took 3.9 s instead of 14.5. |
 
 **Not kept:** resuming reads through the retry queue too. A read learns of the new leader only by its own attempt, so in a test of 3,000 reads, half still reached the store before the limit held.

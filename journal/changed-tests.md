@@ -149,7 +149,7 @@ A model-run review that wrote none of these changes removed the code that each t
 
 | Old test | New test | Why |
 | --- | --- | --- |
-| `TestFaultsAtThePeakDelayNoCall` | The same name, at 80% of the peak instead of 100% | No system drains a backlog, or survives the loss of a store, at all of its capacity, and the promise is for 80%. The limits are the same. It adds the oracle leader and a zone. Its restart of one store is now `TestRollingRestartAtThePeakDelaysNoCall`, with every node and 800 ms. |
+| `TestFaultsAtThePeakDelayNoCall` | The same name, at 80% of the peak instead of 100% | No system drains a backlog, or survives the loss of a store, at all of its capacity, and the promise is for 80%. The limits are the same, and only the delay is still an expected failure. It adds the oracle leader and a zone. Its restart of one store is now `TestRollingRestartAtThePeakDelaysNoCall`, with every node and 800 ms. |
 | `TestOP5OverloadKeepsThroughputAndRecovers` | The same | Stricter: 85% of the peak instead of 80%, and a miss fails. Only its bound on the later p99 is an expected failure. |
 | `TestRollingRestartCausesNoClientError` | The same | Stricter: it no longer excuses the transfers of one restart. |
 | `TestQueueIsLongOnlyDuringABurst` | `TestQueueGrowsOnlyDuringABurst` | Only a growing queue is shortened now. The time and the error are the same, and `TestQueueStaysLongUnlessItGrows` covers the other cases. |

@@ -27,6 +27,8 @@
 - **Rolling restarts** at 4,000 transfers/s on those vCPUs failed no call in 14 runs. In two, the slowest transfer took 837 and 905 ms, for an
   unknown cause. At 75% of the peak, a store's restart took about 3 s, and the test's load ended before the last one.
 - **Cost:** none. The traced runs had the reverted overlap homes, which some of the slowest transfers used.
-- **Tests:** `TestFaultsAtThePeakDelayNoCall`, and the transfers' bound of `TestRollingRestartCausesNoClientError`, are expected failures.
-  The latter excuses only the transfers of one restart, up to 1 s. On those 3 vCPUs at 1,000 transfers/s, two runs took at most 143 and 307 ms. A third
-  failed at 1,091 ms, with a p99 above 180 ms in every second.
+- **Partly fixed** by [ordered backlogs and the detection of exited processes](../backlogs.md). At 80% of the peak, eight of nine kills delayed no transfer by 1.5 s, and none
+  failed a call. In the ninth, of the oracle leader, the slowest took 2.11 s. That run's p99 was already 0.7 to 1 s before the kill.
+- **Still open:** the rolling restart at 80% of the peak, where the slowest transfer takes about 0.7 s without any fault. Two runs took 1.2 and 2.5 s without an
+  error, and in an earlier one the remaining stores were overloaded and calls failed. At 10,000 transfers/s, about half of the peak, three runs took 300, 235 and 154 ms.
+- **Tests:** the delays in `TestFaultsAtThePeakDelayNoCall` and `TestRollingRestartAtThePeakDelaysNoCall` are expected failures. A failed call fails both.

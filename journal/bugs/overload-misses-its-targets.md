@@ -13,5 +13,6 @@
     stores were as busy as at the peak (11 to 14% idle in most samples), and the host mostly withheld 16 to 21% of their time, against 5 to 15% at the peak.
   - Orphaned locks met every limit in two runs. The read p99 with them was 0.6 to 1.9 times that without, and the closed loop kept 95 and 106%.
 - **Cause:** the slow reads do not come from orphaned locks. No defect was found behind the other misses, which are as large as the host's variation.
-- **Fix:** none. Both tests stay expected failures until a machine with dedicated cores decides.
+- **Fix:** with [fewer calls in flight at saturated stores](../backlogs.md), the overload committed 97, 95 and 92% of the peak, so that target is an ordinary assertion.
+  The later p99, which one of those runs missed, and the orphaned locks stay expected failures.
 - **Cost:** none.

@@ -34,6 +34,7 @@ type testCluster struct {
 	nodes                 map[kv.NodeID]*testNode
 	maxLogSize            int64
 	allowsMalformedFrames atomic.Bool
+	isUnfinalized         atomic.Bool   // No log may get a relocation record.
 	dropsPromises         atomic.Bool   // The filters of filterMessages drop the requests for promises too.
 	lostNodeID            atomic.Uint32 // No restarted node waits for it.
 	oracle                safetyOracle
@@ -158,7 +159,8 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		IsFlushPremature:  p.node.isFlushPremature.Load,
 		IsPeerDispensable: func(nodeID kv.NodeID) bool { return c.lostNodeID.Load() == nodeID },
 		IsBusy:            n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
-		DecodeSplit: c.decodeSplit, DiscardsConflicts: c.discardsConflicts, Resumption: n.resumption,
+		MayRelocateEntries: func() bool { return !c.isUnfinalized.Load() },
+		DecodeSplit:        c.decodeSplit, DiscardsConflicts: c.discardsConflicts, Resumption: n.resumption,
 	}
 	if n.requiredPeerIDs != nil {
 		config.UpdateFences = func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {

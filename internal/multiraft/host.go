@@ -64,6 +64,8 @@ type Config struct {
 	StopRecord *pb.StopRecord
 	// MayNameFenceWriter reports whether a FenceRecord may have a WriterNonce. Nil means false.
 	MayNameFenceWriter func() bool
+	// MayRelocateEntries reports whether the log may contain relocation records. Nil means false.
+	MayRelocateEntries func() bool
 	// DiscardsConflicts is for an application that acknowledges no entry that a leader could lack. A replica whose
 	// committed entries conflict with the leader's then installs a snapshot, instead of failing with ErrLogConflict.
 	DiscardsConflicts bool

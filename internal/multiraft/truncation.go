@@ -100,15 +100,26 @@ func (h *Host) truncateLog(retainedSize, excessSize int64) error {
 			return err
 		}
 	}
-	return h.visitGroups(func(g *Group) {
-		g.truncateLog(pinnedIndexes[g.id], checkpointIndexes[g], excessSize)
+	var largeLogs []pinnedLog
+	moveLog := func(g *Group, log *wal.GroupLog) {
+		if !g.rewriteLog(log) {
+			largeLogs = append(largeLogs, pinnedLog{g, log, log.GetEntrySize()})
+		}
+	}
+	if err := h.visitGroups(func(g *Group) {
+		if isPinned := g.truncateLog(pinnedIndexes[g.id], checkpointIndexes[g], excessSize); isPinned {
+			moveLog(g, g.log)
+		}
 		g.releaseDetachedLog()
 		for _, detached := range g.log.ListDetachedLogs() {
 			if pinnedIndexes[detached.GetID()] != 0 {
-				g.rewriteLog(detached)
+				moveLog(g, detached)
 			}
 		}
-	})
+	}); err != nil {
+		return err
+	}
+	return h.relocateLogs(largeLogs)
 }
 
 // flushApplication repeats Application.Flush while the disk is full. Any other error stops the node.
@@ -149,7 +160,8 @@ func (h *Host) visitGroups(visit func(*Group)) error {
 	return nil
 }
 
-func (g *Group) truncateLog(pinnedIndex, flushedIndex uint64, excessSize int64) {
+// truncateLog reports whether the log starts with unapplied entries that pin old segments.
+func (g *Group) truncateLog(pinnedIndex, flushedIndex uint64, excessSize int64) (isPinned bool) {
 	firstIndex, _ := g.log.FirstIndex()
 	index := pinnedIndex
 	if g.appliedIndex > firstIndex+maxGroupEntryCount {
@@ -168,21 +180,22 @@ func (g *Group) truncateLog(pinnedIndex, flushedIndex uint64, excessSize int64) 
 		g.log.Truncate(index)
 		firstIndex = index + 1
 	}
-	if pinnedIndex > g.appliedIndex && firstIndex > g.appliedIndex {
-		g.rewriteLog(g.log)
-	}
+	return pinnedIndex > g.appliedIndex && firstIndex > g.appliedIndex
 }
 
 // rewriteLog copies entries that cannot be applied, for lack of a quorum or of a state machine, to the end of the
-// shared log. They would otherwise pin every later segment.
-func (g *Group) rewriteLog(log *wal.GroupLog) {
+// shared log. They would otherwise pin every later segment. It returns false if they exceed maxRewriteSize.
+func (g *Group) rewriteLog(log *wal.GroupLog) bool {
 	firstIndex, _ := log.FirstIndex()
 	lastIndex, _ := log.LastIndex()
 	if lastIndex < firstIndex {
-		return
+		return true
 	}
-	entries, err := log.Entries(firstIndex, lastIndex+1, maxRewriteSize)
-	if g.checkError(err) && uint64(len(entries)) == lastIndex+1-firstIndex {
+	if uint64(log.CountEntries(firstIndex, lastIndex+1, maxRewriteSize)) <= lastIndex-firstIndex {
+		return false
+	}
+	if entries, err := log.Entries(firstIndex, lastIndex+1, maxRewriteSize); g.checkError(err) {
 		log.Append(entries)
 	}
+	return true
 }

@@ -49,3 +49,6 @@ var EventHistory = Feature{Version2}
 
 // ContinuousBackup covers the reports of backups and restores to meta, and the restore state of ranges.
 var ContinuousBackup = Feature{Version2}
+
+// LogRelocation is the record of the Raft log that moves entries without replacing the later ones.
+var LogRelocation = Feature{Version2}

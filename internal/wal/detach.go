@@ -142,6 +142,7 @@ func (g *GroupLog) detachAfterGap(firstLost, lastLost uint64) {
 func (g *GroupLog) applyDetach(detached *GroupLog, firstDropped, firstMoved uint64) {
 	if firstMoved = max(firstMoved, g.firstIndex); firstMoved <= g.getLastIndex() {
 		detached.firstIndex, detached.locations = firstMoved, slices.Clone(g.locations[firstMoved-g.firstIndex:])
+		detached.isUnordered = g.isUnordered
 		detached.updatePin()
 	}
 	if firstDropped <= g.getLastIndex() {

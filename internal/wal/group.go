@@ -18,12 +18,14 @@ type GroupLog struct {
 	state      groupState // As of the group's last record.
 	firstIndex uint64     // Of locations[0]. It equals state.truncatedIndex+1, except during replay.
 	locations  []entryLocation
+	// isUnordered is set while a relocation has left an entry at a higher address than a later one.
+	isUnordered bool
 
 	// Guarded by Log.mutex.
 	cachedEntries    []*raftpb.Entry // A suffix of the entries.
 	detachedLogs     []*GroupLog     // Removed ones included.
 	isInCacheList    bool
-	pinnedSegment    uint32 // The segment of locations[0], or 0.
+	pinnedSegment    uint32 // The lowest segment in locations, or 0.
 	stateSegment     uint32 // The segment of the last state record, or 0.
 	modifiedSequence uint64 // Of the last frame that has a record of the group.
 }
@@ -88,19 +90,34 @@ func (g *GroupLog) Append(entries []*raftpb.Entry) {
 	defer l.mutex.Unlock()
 	target := g.reserveSpace(size)
 	g.state.commit = g.commit
+	keepsPin := g.isExtendedBy(index)
 	g.dropEntriesFrom(index)
-	buffer := appendVarints(target.buffer, recordEntries, g.id, g.commit, index, uint64(len(entries)))
+	l.commitRecord(target, appendVarints(target.buffer, recordEntries, g.id, g.commit, index, uint64(len(entries))))
+	g.locations = l.writeEntries(target, entries, g.locations)
+	l.cache.addEntries(g, entries)
+	if !keepsPin {
+		g.updatePin()
+	}
+	l.releaseSegments()
+}
+
+// isExtendedBy reports whether g has entries, and an append at index keeps them all.
+func (g *GroupLog) isExtendedBy(index uint64) bool {
+	return len(g.locations) > 0 && index == g.getLastIndex()+1
+}
+
+// writeEntries completes the last record of target with entries, and appends their locations to locations. It requires Log.mutex.
+func (l *Log) writeEntries(target *frame, entries []*raftpb.Entry, locations []entryLocation) []entryLocation {
+	buffer := target.buffer
 	for _, entry := range entries {
 		buffer = appendVarints(buffer, entry.GetTerm(), uint64(len(entry.Data)))
 		bodyOffset := len(buffer)
 		buffer = append(append(buffer, byte(entry.GetType())), entry.Data...)
 		start := address{target.start.segment, target.start.offset + uint32(bodyOffset)}
-		g.locations = append(g.locations, newEntryLocation(entry.GetTerm(), start, buffer[bodyOffset:]))
+		locations = append(locations, newEntryLocation(entry.GetTerm(), start, buffer[bodyOffset:]))
 	}
 	l.commitRecord(target, buffer)
-	l.cache.addEntries(g, entries)
-	g.updatePin()
-	l.releaseSegments()
+	return locations
 }
 
 // Reset drops all entries. The log continues after index, whose term is term.
@@ -180,10 +197,7 @@ func (g *GroupLog) dropEntriesFrom(index uint64) {
 
 // updatePin pins the segment of the oldest entry, which also retains all later segments.
 func (g *GroupLog) updatePin() {
-	var number uint32
-	if len(g.locations) > 0 {
-		number = g.locations[0].segment
-	}
+	number := g.findOldestSegment()
 	if number == g.pinnedSegment {
 		return
 	}

@@ -13,7 +13,7 @@
 //     durable, and the successor is written only after the seal is synced.
 //  4. A segment is recycled only after a release record that names it is synced. That record follows the records that
 //     drop the segment's entries and the copies of its group states.
-//  5. An entry stays in memory until it is synced.
+//  5. An entry stays in memory until it is synced. Readers use a relocated copy only once that is synced.
 //  6. After a failed write or sync, nothing is written or acknowledged. A write that finds no space waits instead.
 //  7. A summary describes the log as of the end of the previous frame.
 package wal
@@ -307,8 +307,16 @@ func (l *Log) ListPinningGroups(retainedSize int64) map[uint64]uint64 {
 			location := &g.locations[i]
 			return l.getSegment(location.segment).logOffset+int64(location.offset) >= cutoff
 		}
-		if len(g.locations) > 0 && !isRetained(0) {
-			indexes[groupID] = g.firstIndex + uint64(sort.Search(len(g.locations), isRetained)) - 1
+		count := len(g.locations) // Of the entries up to the last one that is not retained.
+		if g.isUnordered {
+			for count > 0 && isRetained(count-1) {
+				count--
+			}
+		} else {
+			count = sort.Search(count, isRetained)
+		}
+		if count > 0 {
+			indexes[groupID] = g.firstIndex + uint64(count) - 1
 		}
 	}
 	return indexes

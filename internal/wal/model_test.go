@@ -54,6 +54,9 @@ type logModel struct {
 	current     modelState   // What readers see.
 	history     []modelState // One element per record.
 	syncedIndex atomic.Int64 // The newest element of history that a callback acknowledged.
+
+	relocation         *Relocation // Started and not finished, or nil.
+	isRelocationSynced *atomic.Bool
 }
 
 func (m *logModel) cloneAfterPowerLoss(t *rapid.T) *vfs.MemFS {
@@ -111,7 +114,7 @@ func (m *logModel) killProcess() {
 		synctest.Wait()
 		close(m.permits)
 		_ = m.log.Close()
-		m.log = nil
+		m.log, m.relocation = nil, nil
 	}
 }
 
@@ -196,6 +199,22 @@ func (m *logModel) requestSync(*rapid.T) {
 	m.log.Sync(func() { m.syncedIndex.Store(index) })
 }
 
+// relocateEntries finishes the pending relocation if it is synced, and otherwise starts one. Neither changes what readers see.
+func (m *logModel) relocateEntries(t *rapid.T) {
+	if m.relocation != nil && m.isRelocationSynced.Load() {
+		m.relocation.Finish()
+		m.relocation = nil
+	}
+	for groupID := uint64(0); groupID < modelGroupCount && m.relocation == nil; groupID++ {
+		relocation, err := m.log.GetGroup(groupID).StartRelocation()
+		requireNoError(t, err)
+		isSynced := &atomic.Bool{}
+		m.relocation, m.isRelocationSynced = relocation, isSynced
+		m.log.Sync(func() { isSynced.Store(true) })
+	}
+	m.permitOperations(rapid.IntRange(0, 40).Draw(t, "permitCount"))
+}
+
 func (m *logModel) checkInvariants(t *rapid.T) {
 	synctest.Wait()
 	if !readModelState(t, m.log).isEqual(m.current) {
@@ -233,6 +252,11 @@ func TestRecoveryRestoresPrefixThatIncludesSyncedMutations(t *testing.T) {
 					m.mutateGroup(t)
 					m.requestSync(t)
 					permitOperations(t)
+				},
+				"relocate": func(t *rapid.T) {
+					for range rapid.IntRange(1, 6).Draw(t, "relocationCount") {
+						m.relocateEntries(t)
+					}
 				},
 				"permit":  permitOperations,
 				"sync":    m.requestSync,

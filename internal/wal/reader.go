@@ -104,11 +104,20 @@ func (r *EntryRead) Finish() ([]*raftpb.Entry, error) {
 	if g := r.group; r.firstIndex < g.firstIndex || r.firstIndex > g.getLastIndex() {
 		return nil, raft.ErrCompacted
 	}
+	if r.err != nil && r.isRelocated() {
+		return r.group.Entries(r.firstIndex, r.firstIndex+uint64(len(r.entries)), maxRecordSize)
+	}
 	if r.err != nil {
 		_ = r.group.log.stopWithError(r.err)
 		return nil, r.err
 	}
 	return r.entries, nil
+}
+
+// isRelocated reports whether an entry has moved since PrepareRead. Its former segment may then have been recycled.
+func (r *EntryRead) isRelocated() bool {
+	current := r.group.locations[r.firstIndex-r.group.firstIndex:]
+	return len(current) >= len(r.entries) && !slices.Equal(current[:len(r.locations)], r.locations)
 }
 
 // limitLocations returns the longest prefix, of at least one entry, whose protobuf encoding fits into maxSize.

@@ -11,6 +11,7 @@ import (
 // The payload of a frame is a sequence of records. Every integer is a varint.
 //
 //	entries:      kind groupID commit firstIndex count {term length type(1) data}...
+//	relocation:   kind groupID commit lastIndex lastTerm firstIndex count {term length type(1) data}...
 //	state, reset: kind groupID replicaID tombstone term vote commit truncatedIndex truncatedTerm
 //	release:      kind firstLiveSegment
 //	summary:      kind firstSequence count {groupID state lastIndex lastTerm}...
@@ -27,6 +28,7 @@ const (
 	recordSummary
 	recordDetach
 	recordMove
+	recordRelocation
 )
 
 const (
@@ -130,6 +132,8 @@ func (l *Log) replayRecords(payload []byte, start address, gap *replayGap) error
 		switch kind := decoder.readVarint(); kind {
 		case recordEntries:
 			l.getOrCreateGroup(decoder.readVarint()).replayEntries(&decoder, gap)
+		case recordRelocation:
+			l.getOrCreateGroup(decoder.readVarint()).replayRelocation(&decoder, gap)
 		case recordState, recordReset:
 			g := l.getOrCreateGroup(decoder.readVarint())
 			g.state = decoder.readState()
@@ -173,6 +177,7 @@ func (g *GroupLog) replayEntries(decoder *recordDecoder, gap *replayGap) {
 		return
 	}
 	g.state.commit, g.commit = commit, commit
+	keepsPin := g.isExtendedBy(index)
 	g.dropEntriesFrom(index)
 	for ; count > 0; count-- {
 		location := decoder.readEntry()
@@ -181,5 +186,7 @@ func (g *GroupLog) replayEntries(decoder *recordDecoder, gap *replayGap) {
 		}
 		g.locations = append(g.locations, location)
 	}
-	g.updatePin()
+	if !keepsPin {
+		g.updatePin()
+	}
 }

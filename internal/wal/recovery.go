@@ -56,7 +56,7 @@ func (r *recovery) replaySegments(numbers []uint32) error {
 	if len(r.unsealed) == 0 {
 		return newCorruptionError(r.log.recycler.nextNumber, "file is missing")
 	}
-	return nil
+	return r.log.validateRelocations()
 }
 
 // listOrCreateSegments returns the segment numbers in ascending order. It creates the first segment of a new log.

@@ -109,7 +109,7 @@ func requireSalvagedGroup(t *testing.T, g *GroupLog, expected modelGroup) {
 }
 
 // runSalvageRounds damages one log repeatedly, and returns the number of groups that lost entries.
-func runSalvageRounds(t *testing.T, random *rand.Rand) (detachedCount int) {
+func runSalvageRounds(t *testing.T, random *rand.Rand, writeHistory func(*testing.T, *Log, *rand.Rand)) (detachedCount int) {
 	fs := vfs.NewCrashableMem()
 	reopenLog := func(fs vfs.FS) (*Log, error) {
 		l, err := Open(newTestConfig(fs))
@@ -123,7 +123,7 @@ func runSalvageRounds(t *testing.T, random *rand.Rand) (detachedCount int) {
 	}
 	l := openLog(t, newTestConfig(fs))
 	for round := range 3 {
-		writeRaftHistory(t, l, random)
+		writeHistory(t, l, random)
 		requireNoError(t, l.StartIncarnation())
 		synctest.Wait()
 		expected, position := readModelState(t, l), l.GetPosition()
@@ -177,7 +177,7 @@ func TestSalvageKeepsEveryVoteAndLogEnd(t *testing.T) {
 					t.Logf("seed=%d", seed)
 				}
 			}()
-			detachedCount += runSalvageRounds(t, rand.New(rand.NewPCG(seed, 0)))
+			detachedCount += runSalvageRounds(t, rand.New(rand.NewPCG(seed, 0)), writeRaftHistory)
 		})
 	}
 	if detachedCount < 100 {

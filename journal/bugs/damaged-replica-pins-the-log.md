@@ -1,6 +1,6 @@
 # A damaged replica without a leader pins its store's log
 
-- **Status:** open.
+- **Status:** fixed in finalized clusters.
 - **Found by:** a model-run test in virtual time, from a lead of [the fix for uncommitted entries](large-uncommitted-entries-pin-the-log.md).
   Not run on real processes.
 - **Symptom:** a replica with 72 MiB of entries lost its state machine, or an earlier log frame, while its range had no majority. Another range then
@@ -11,6 +11,13 @@
   - Several records: each replaces the log from its first index on, so a crash between two would lose acknowledged entries.
   - One larger record: it would hold up to the whole log in memory, and block the event loop and the syncs of all other ranges.
   - Dropping the entries: the range has no leader, so they may be the only copy of a commit.
-- **Possible fix:** a record that relocates entries without replacing later ones. It changes the log format, recovery and salvage.
-- **Cost:** none; nothing changed.
-- **Test:** `TestLargeLogOfADamagedReplicaWithoutALeaderDoesNotPinTheSharedLog`, an expected failure for both kinds of damage.
+  - A staged copy of the whole log, and one record that switches to it: the entries would take their space twice, on a disk that is filling.
+- **Fix:** a *relocation* record copies up to 4 MiB from the oldest segment, and replaces nothing. Readers use the copy once it is synced. Each
+  segment is released before the next is copied. That continues while the rest of the log exceeds its limit, so an idle store copies nothing.
+  A replay may meet the copies in any order. Each record therefore names the end of its log, and the replay reserves the missing indexes as lost entries,
+  which a salvage already handles. One that remains is corruption.
+- **Cost:** a new record kind, behind the gate `LogRelocation`. The entries are copied once for each limit's worth of other writes, with one sync a step, and no
+  checkpoint starts meanwhile. The duration on a real disk was not measured. Logs of up to 64 MiB still move in one record, which needs no gate.
+- **Tests:** `TestLargeLogOfADamagedReplicaWithoutALeaderDoesNotPinTheSharedLog` was an expected failure for both kinds of damage, and still requires the pinned log
+  before the finalization. `TestRecoveryRestoresPrefixThatIncludesSyncedMutations` now crashes between relocations, and
+  `TestSalvageOfRelocatedEntriesKeepsEveryVoteAndLogEnd` damages them. The simulation's logs are too small to relocate.

@@ -7,5 +7,5 @@
 - **Fix:** a leader with 51 MiB of unapplied entries adds none until it has applied some. The log then reached 81 to 95 MiB, in three runs.
 - **Rejected:** moving the entries in several records. Each replaces the log from its first index on, so a crash between two would lose acknowledged entries.
 - **Cost:** a range has at most 63 MiB in flight instead of 384 MiB, so its queue refuses a burst of large values sooner. Not measured.
-- **Open:** the same limit lets [a quarantined replica or a detached log pin the log](damaged-replica-pins-the-log.md).
+- **Related:** the same limit let [a quarantined replica or a detached log pin the log](damaged-replica-pins-the-log.md).
 - **Test:** `TestGroupThatLosesItsQuorumUnderLargeWritesDoesNotPinTheLog`, which failed without the fix.

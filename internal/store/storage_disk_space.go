@@ -45,6 +45,7 @@ type spaceBudget struct {
 	isLow         atomic.Bool   // Less than twice the reserve is left, and a range may exceed half of the reserve.
 	lowThreshold  atomic.Uint64 // The available bytes below which the disk is low. Meta plans no copy into them.
 	collectedTS   atomic.Uint64 // Every replica has attempted to collect its garbage at this safe point.
+	sampler       snapshotSampler
 
 	// Only checkDiskSpace uses these.
 	initialSize int64        // spendableSize when spentSize was 0.

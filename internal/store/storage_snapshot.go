@@ -15,6 +15,10 @@ type incomingSnapshot struct {
 	store      *store
 	descriptor *pb.RangeDescriptor
 	charge     *snapshotCharge // Nil unless the disk was full at the admission.
+
+	isSampled    bool // The transfer holds spaceBudget.sampler.
+	awaitsSample bool // Its admission depends on its first chunk of records.
+	isInstalled  bool
 }
 
 // ReceiveSnapshot implements multiraft.Application. It refuses a snapshot that overlaps another local range, which
@@ -50,6 +54,9 @@ func (i *incomingSnapshot) WriteChunk(chunk []byte) error {
 		return err
 	}
 	defer i.store.stagingSlots.Release(1)
+	if err := i.admitSample(chunk); err != nil {
+		return err
+	}
 	if err := i.SnapshotSink.WriteChunk(chunk); err != nil {
 		return err
 	}
@@ -79,6 +86,7 @@ func (i *incomingSnapshot) Install(group *multiraft.Group) (multiraft.StateMachi
 	if err != nil {
 		return nil, err
 	}
+	i.isInstalled = true
 	if i.charge != nil {
 		i.store.budget.spentSize.Add(i.charge.excessSize)
 	}
@@ -96,6 +104,10 @@ func (i *incomingSnapshot) Close() {
 	if i.charge != nil {
 		i.store.budget.stagedSize.Add(-i.charge.excessSize)
 		i.charge = nil
+	}
+	if i.isSampled {
+		i.store.budget.sampler.finishTransfer(i.isInstalled)
+		i.isSampled = false
 	}
 	i.store.replicas.releaseSpan(i.descriptor)
 }

@@ -83,8 +83,14 @@ func (s *store) admitSnapshot(sink multiraft.SnapshotSink, isRequired bool) erro
 	if !estimate.hasLocalData {
 		estimate.diskSize = incoming.GetSize()
 	}
-	if !estimate.hasLocalData && !isRequired || spendingFactor*estimate.diskSize > spendableSize {
+	if !estimate.hasLocalData && !isRequired {
 		return s.newDiskFullError()
+	}
+	if spendingFactor*estimate.diskSize > spendableSize {
+		if !estimate.freesSpace && !isRequired || spendableSize <= 0 || !s.budget.sampler.tryStart() {
+			return s.newDiskFullError()
+		}
+		incoming.isSampled, incoming.awaitsSample = true, true
 	}
 	if estimate.freesSpace || isRequired {
 		incoming.AllowReserve()

@@ -11,5 +11,5 @@
 - **Result:** on real processes, a store with 10.5 MiB, ballast included, kept 5.1 to 5.7 MiB during the transfers, instead of 3.3 MiB.
 - **Failed attempt:** leaving the first 16 KiB of each snapshot uncharged. Six small snapshots then overran the budget.
 - **Cost:** a refused snapshot is sent again at each offer, up to the limit. A snapshot that took more than half of the remaining space is now refused
-  even if its range needs it. The estimate still [refuses a snapshot that compresses much better](snapshot-estimate-is-too-high.md) than the replica.
+  even if its range needs it. The estimate also [refused a snapshot that compresses much better](snapshot-estimate-is-too-high.md) than the replica.
 - **Test:** `TestIncompressibleSnapshotsStayWithinTheBudget`.

@@ -1,13 +1,11 @@
 package scenarios
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
@@ -16,23 +14,20 @@ func TestCriticalFollowerTakesASnapshotThatCompressesBetterThanItsReplica(t *tes
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	const valueCount, valueSize = 32, 64 << 10
-	knownbug.ExpectFailure(t, "a full store assumes that a snapshot compresses like its replica", func() (violation error) {
-		runWithCriticalFollower(t, func(s *scenario.Scenario) {
-			value, random := make([]byte, valueSize), rand.NewChaCha8([32]byte{})
-			for index := range valueCount {
-				_, _ = random.Read(value)
-				s.SetValues(string(value), fmt.Sprint("key", index))
+	runWithCriticalFollower(t, func(s *scenario.Scenario) {
+		value, random := make([]byte, valueSize), rand.NewChaCha8([32]byte{})
+		for index := range valueCount {
+			_, _ = random.Read(value)
+			s.SetValues(string(value), fmt.Sprint("key", index))
+		}
+	}, func(s *scenario.Scenario) {
+		for index := range valueCount {
+			s.SetValues(strings.Repeat("v", valueSize/2), fmt.Sprint("key", index))
+		}
+		for ctx := s.WithTimeout(recoveryTimeout); !hasFollowerInstalledSnapshot(s); sleepOneSecond() {
+			if ctx.Err() != nil {
+				s.T.Fatal("the full follower has installed no snapshot: expected one that frees its space")
 			}
-		}, func(s *scenario.Scenario) {
-			for index := range valueCount {
-				s.SetValues(strings.Repeat("v", valueSize/2), fmt.Sprint("key", index))
-			}
-			for ctx := s.WithTimeout(recoveryTimeout); violation == nil && !hasFollowerInstalledSnapshot(s); sleepOneSecond() {
-				if ctx.Err() != nil {
-					violation = errors.New("the full follower has installed no snapshot: expected one that frees its space")
-				}
-			}
-		})
-		return violation
+		}
 	})
 }

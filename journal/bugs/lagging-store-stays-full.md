@@ -13,6 +13,7 @@
   - After a third of the rows was deleted, a real store of 200 MiB stayed full in 1 of 6 runs (2 of 6 before the fix).
     `TestPartialDeletesOfALargeRangeFreeACriticalFollower` is the expected failure.
   - Admitting a snapshot with less than twice its size available did not help: in that test it has 600 KB, and the disk 503 KB.
+  - [Sampling the snapshot's compression](snapshot-estimate-is-too-high.md) does not help either: that test's rows are random.
   - No atomic replacement can fit in general: the rows that the store has missed must be on its disk before the old ones may go, and it may
     have missed any amount. Staging only the difference to the local replica has the same bound.
   - The store must therefore delete its replica first. That was designed, and not built. It needs proof that a quorum of the other voters holds

@@ -10,5 +10,9 @@
   instead of 4 of 8. But the store had no space left for the flush, and another range refused writes and deletes in 12 of 16 runs, instead of 2 of 8.
   The refusal affects one range, and leaves the store able to flush.
 - **Rejected:** accepting a prefix of an append. It cannot divide an entry, and would gain only the last 256 KiB.
+- **Rejected, without an implementation:** acknowledging the entry, and applying it only once its table fits. The unapplied entry pins every later segment of the
+  shared log, so the other ranges' appends would take the remaining space and stop the store. A [relocation](damaged-replica-pins-the-log.md) does not
+  help, because the copy is written before the original is released, which needs the space twice again.
+- **Possible fix:** that deferral, with a log that can release the segments after a pinned one. Recovery and salvage require consecutive segments today.
 - **Cost:** none.
 - **Test:** `TestFullFollowerAcceptsARequiredEntryThatFitsOnce` is the expected failure.

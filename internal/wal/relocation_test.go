@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
@@ -119,5 +120,64 @@ func TestSalvageOfRelocatedEntriesKeepsEveryVoteAndLogEnd(t *testing.T) {
 	}
 	if relocationCount < 1000 {
 		t.Fatalf("relocation_count=%d: expected at least 1000", relocationCount)
+	}
+}
+
+// salvageAfterBitFlips closes l, damages the entries at locations, and returns the salvaged log.
+func salvageAfterBitFlips(t *testing.T, l *Log, fs *vfs.MemFS, locations ...entryLocation) *Log {
+	requireNoError(t, errors.Join(l.StartIncarnation(), l.Close()))
+	for _, location := range locations {
+		getSegmentContent(t, fs, location.segment)[location.offset] ^= 1
+	}
+	salvaged, err := Salvage(newTestConfig(fs))
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = salvaged.Close() })
+	return salvaged
+}
+
+// The first entry of the detached log is a copy, which is newer than its later entries.
+func TestDetachedLogKeepsTheEntriesAfterRelocatedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		l := openLog(t, newTestConfig(fs))
+		expected := appendSyncedEntries(t, l, 30, 9<<10)
+		for l.segments[0].number == 1 {
+			relocateEntries(t, l.GetGroup(1))
+		}
+		synctest.Wait()
+		l = salvageAfterBitFlips(t, l, fs, l.GetGroup(1).locations[0])
+		requireNoError(t, l.StartIncarnation())
+		synctest.Wait()
+		requireEntries(t, l.GetGroup(1).GetDetachedLog(), expected[1:])
+	})
+}
+
+// Two damaged frames hide that term 2 has replaced the last entry. No summary covers them before the relocation.
+func TestRelocationAfterAGapRestoresNoReplacedEntry(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := openLog(t, newTestConfig(fs))
+	for groupID := range uint64(200) { // They make full summaries rare.
+		l.GetGroup(groupID).SetReplicaID(1)
+	}
+	g, other, expected := l.GetGroup(1), l.GetGroup(2), appendSyncedEntries(t, l, 8, 7<<10)
+	g.Append([]*raftpb.Entry{newEntry(8, 2, 10)})
+	syncLog(t, l)
+	appendEntry(other, 1, 10)
+	syncLog(t, l)
+	damaged := []entryLocation{g.locations[7], other.locations[0]}
+	if !relocateEntries(t, g) {
+		t.Fatal("no entry was relocated: expected two segments")
+	}
+	for range 20 { // A full summary follows.
+		appendEntry(other, 1, 7<<10)
+		syncLog(t, l)
+	}
+	g = salvageAfterBitFlips(t, l, fs, damaged...).GetGroup(1)
+	entries := readAllEntries(t, g)
+	if len(entries) > 7 || !areEntriesEqual(entries, expected[:len(entries)]) {
+		t.Fatalf("entry_count=%d: expected a prefix of the 7 entries that term 2 has kept", len(entries))
+	}
+	if term, index := g.GetDetachedLog().GetEnd(); term != 2 || index != 8 {
+		t.Fatalf("last_term=%d last_index=%d: expected 2 and 8", term, index)
 	}
 }

@@ -20,4 +20,5 @@
   checkpoint starts meanwhile. The duration on a real disk was not measured. Logs of up to 64 MiB still move in one record, which needs no gate.
 - **Tests:** `TestLargeLogOfADamagedReplicaWithoutALeaderDoesNotPinTheSharedLog` was an expected failure for both kinds of damage, and still requires the pinned log
   before the finalization. `TestRecoveryRestoresPrefixThatIncludesSyncedMutations` now crashes between relocations, and
-  `TestSalvageOfRelocatedEntriesKeepsEveryVoteAndLogEnd` damages them. The simulation's logs are too small to relocate.
+  `TestSalvageOfRelocatedEntriesKeepsEveryVoteAndLogEnd` damages them (4,000 seeds passed once). Each of five planted bugs fails a test; two needed
+  tests of their own. The simulation's logs are too small to relocate.

@@ -29,7 +29,7 @@ Each test failed in 10 of 10 runs with its rule removed.
 Joint memberships apply each rule to both halves. A voter uses the newest membership that any response names. A group that a split creates after
 the restart asks for its own promises, since the disk may have lost it, unless the split is from the skipped terms. Attestations for reads and timestamps pass the same check as appends. One by a
 former process needs no rule: it was true when it was made. Relayed responses count as responses, but never as promises. An old disk that has
-[forgotten that its group is large](bugs/old-disk-forgets-that-its-group-is-large.md) needs eight more rules, and a [lost voter](bugs/lost-voter-counts-as-known.md) five.
+[forgotten that its group is large](bugs/old-disk-forgets-that-its-group-is-large.md) needs eight more rules, and a [lost voter](bugs/lost-voter-counts-as-known.md) seven.
 
 ## Options
 

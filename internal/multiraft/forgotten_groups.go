@@ -150,8 +150,8 @@ func (h *Host) repeatInconclusiveQueries(previousState *checkState) {
 
 // repeatQueriesForLargeGroup handles a vote request that shows the group as large, with voters of membershipVersion that neither
 // the disk nor a response has named. It queries each peer again whose last response those voters could make inconclusive, and
-// reports whether there is one.
-func (g *Group) repeatQueriesForLargeGroup(membershipVersion uint64) (hasInconclusivePeer bool) {
+// candidateID if they may include a lost peer. It reports whether the vote must wait for one of those queries.
+func (g *Group) repeatQueriesForLargeGroup(candidateID kv.NodeID, membershipVersion uint64) (hasInconclusivePeer bool) {
 	state := g.host.peerCheck.state.Load()
 	if reported := state.reportedVoters[g.id]; reported != nil && reported.version >= membershipVersion {
 		return false
@@ -162,5 +162,5 @@ func (g *Group) repeatQueriesForLargeGroup(membershipVersion uint64) (hasInconcl
 			hasInconclusivePeer = true
 		}
 	}
-	return hasInconclusivePeer
+	return g.host.queryCandidateBesideLostPeer(state, candidateID) || hasInconclusivePeer
 }

@@ -17,6 +17,7 @@ import (
 //  2. If the comparison with a required peer ends through its loss, every replica of its large groups is required instead. A fence
 //     between the node and such a replica proves nothing of the entries that the lost peer sent to both.
 //  3. That loss outdates the earlier answers, because the lost peer may have completed a commit after them.
+//  4. After such a loss, a candidate gets no vote until a response has named its large membership, which may include the lost peer.
 
 // skipComparison ends the comparison with the lost or dispensable peer, whose state is result.
 func (p *peer) skipComparison(result peerResult) {
@@ -34,11 +35,8 @@ func (p *peer) skipComparison(result peerResult) {
 		result.isRequired, result.isSkipped = false, true
 		result.floors, result.provisionalEnds, result.unadoptedTerms = nil, nil, nil
 		if result.needsSubstitutes {
-			rounds := map[uint64]uint64{}
-			for groupID := range state.listLargeGroups(p.nodeID) {
-				rounds[groupID] = state.round + 1
-			}
-			state.round, state.groupRounds = state.round+1, mergeMaxima(state.groupRounds, rounds)
+			result.lossRound = state.round + 1
+			state.outdateAnswersBeforeLoss(p.nodeID, result.lossRound) // The ends that result omits may name a group.
 		}
 		state.peers[p.nodeID] = result
 	})
@@ -46,12 +44,24 @@ func (p *peer) skipComparison(result peerResult) {
 	h.queryNewlyRequiredPeers(previousState)
 }
 
-// requireSubstitutes upholds invariant 2. Each update repeats it, since only an answer may name a group that the disk has forgotten.
+// outdateAnswersBeforeLoss upholds invariant 3. It starts a round for the large groups of lostID that have had none since lossRound.
+func (s *checkState) outdateAnswersBeforeLoss(lostID kv.NodeID, lossRound uint64) {
+	rounds := map[uint64]uint64{}
+	for groupID := range s.listLargeGroups(lostID) {
+		if s.groupRounds[groupID] < lossRound {
+			rounds[groupID] = s.round + 1
+		}
+	}
+	s.outdateAnswers(rounds)
+}
+
+// requireSubstitutes upholds invariants 2 and 3. Each update repeats it, since only an answer may name a group that the disk has forgotten.
 func (s *checkState) requireSubstitutes() {
 	for lostID, lost := range s.peers {
 		if !lost.needsSubstitutes {
 			continue
 		}
+		s.outdateAnswersBeforeLoss(lostID, lost.lossRound)
 		for _, membership := range s.listLargeGroups(lostID) {
 			for _, replicaID := range kv.ListReplicas(membership) {
 				if result, isQueried := s.peers[kv.GetNodeID(replicaID)]; isQueried && !result.isSkipped && !result.isRequired {
@@ -96,4 +106,21 @@ func (h *Host) queryNewlyRequiredPeers(previousState *checkState) {
 	for nodeID := range state.peers {
 		syncutil.SendSignal(h.getPeer(nodeID).queryWakeup)
 	}
+}
+
+// queryCandidateBesideLostPeer upholds invariant 4 for a candidate whose large membership no response has named. It reports whether
+// it has requested a query, whose response will name that membership.
+func (h *Host) queryCandidateBesideLostPeer(state *checkState, candidateID kv.NodeID) bool {
+	if candidate, isQueried := state.peers[candidateID]; !isQueried || candidate.isSkipped {
+		return false
+	}
+	for _, result := range state.peers {
+		if result.needsSubstitutes {
+			p := h.getPeer(candidateID)
+			p.hasQueryRequest.Store(true)
+			syncutil.SendSignal(p.queryWakeup)
+			return true
+		}
+	}
+	return false
 }

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,5 +124,116 @@ func TestProvisionalResponseOfALostVoterProvesNothing(t *testing.T) {
 		c.nodes[3].crash(simnet.CrashSilently)
 		c.lostNodeID.Store(3)
 		c.requireCommitBesideLostNode(1)
+	})
+}
+
+// Node 3 is not required when it responds provisionally, so its queries pause. The loss of node 1 makes it required, but does not
+// outdate that response, because it came with a promise.
+func TestLossOfAVoterResumesTheQueriesOfAProvisionalPeer(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		leader := c.bootstrapGroup(1, c.listNodeIDs()...)
+		checkNoError(t, leader.proposeValue("acknowledged"))
+		c.waitForConvergence(1, time.Second)
+		var hasRestarted atomic.Bool // Node 3 promises only after its restart, and never gets a response from node 1.
+		c.network.SetFilter(func(from, to string, info simnet.FrameInfo) simnet.Action {
+			isBlocked := from == getHostName(3) && to == getHostName(1) || to == getHostName(3) && isPromiseRequest(info) && !hasRestarted.Load()
+			return simnet.Action{Drop: isBlocked || info.Method == methodMessages || isRelayedQuery(info)}
+		})
+		leader.startProposal("uncommitted") // The floor of this entry keeps node 1 pending.
+		time.Sleep(100 * time.Millisecond)
+		for _, nodeID := range []kv.NodeID{1, 2} {
+			c.nodes[nodeID].crash(simnet.CrashSilently)
+			c.nodes[nodeID].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: nodeID}}
+		}
+		c.startNodes(2)
+		getState := c.getProcess(2).host.peerCheck.state.Load
+		c.waitUntil(10*time.Second, "the promise of node 4", func() bool { return getState().peers[4].promisedTerms[1] != 0 })
+		c.nodes[3].crash(simnet.CrashSilently)
+		c.startNodes(3)
+		hasRestarted.Store(true)
+		c.waitUntil(10*time.Second, "the promise of node 3", func() bool { return getState().peers[3].promisedTerms[1] != 0 })
+		c.startNodes(1)
+		c.waitUntil(10*time.Second, "every required response", func() bool { return !getState().hasUnansweredPeer })
+		time.Sleep(2 * positionQueryTimeout) // The last query of node 3 ends.
+		if result := getState().peers[3]; result.isRequired || !result.awaitsVoter() {
+			t.Fatalf("node_id=3 has is_required=%t awaits_voter=%t: expected false and true", result.isRequired, result.awaitsVoter())
+		}
+
+		c.nodes[1].crash(simnet.CrashSilently)
+		c.lostNodeID.Store(1)
+		c.waitUntil(10*time.Second, "the loss of node 1", func() bool { return getState().peers[1].isSkipped })
+		c.network.SetFilter(nil)
+		c.waitUntil(10*time.Second, "a conclusive response of node 3", func() bool { return !getState().hasUnansweredPeer })
+		checkValues(t, c.waitForLeader(1, 10*time.Second), "acknowledged")
+	})
+}
+
+func isRelayedQuery(info simnet.FrameInfo) bool {
+	request := &pb.RaftPositionRequest{}
+	return info.Method == methodGetPosition && !info.IsReply() && request.UnmarshalVT(info.Payload) == nil && request.IsForRelay
+}
+
+// The disk of node 2 predates the changes that made the group large, and only the lost leader had not fenced it. Only the vote
+// requests of nodes 4 and 5 show that it must wait for node 3.
+func TestOldDiskThatForgotItsLargeGroupWaitsBesideItsLostLeader(t *testing.T) {
+	for _, isLostBeforeStart := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_lost_before_start=", isLostBeforeStart), func(t *testing.T) {
+			runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+				c.setRole(false)
+				c.bootstrapGroup(1, 1, 2, 3)
+				image := c.copyDisk(2)
+				c.growGroup()
+				c.commitAndRollBack(1, map[kv.NodeID]diskImage{2: image})
+				c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}, 4: {NodeId: 2}, 5: {NodeId: 2}}
+				c.startBesideLostNode(1, isLostBeforeStart)
+				c.requireCommitBesideLostNode(3)
+			})
+		})
+	}
+}
+
+// Node 3 lags, and responds with three voters before the leader commits with the lost acknowledgement. Only after the loss of the leader
+// does a response name the five voters.
+func TestLossOfTheLeaderOutdatesTheResponsesForAGroupThatIsNamedLater(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		leader := c.bootstrapGroup(1, 1, 2, 3)
+		image := c.copyDisk(2)
+		var excludesNewVoters atomic.Bool
+		setFilter := func(holdsAppends bool) {
+			c.network.SetFilter(func(from, to string, info simnet.FrameInfo) simnet.Action {
+				isToNewVoter, isMessage := to > getHostName(3), info.Method == methodMessages
+				return simnet.Action{
+					Hold: holdsAppends && isMessage && to == getHostName(3),
+					Drop: isToNewVoter && (from == getHostName(2) || isMessage && excludesNewVoters.Load()) || isRelayedQuery(info),
+				}
+			})
+		}
+		setFilter(true)
+		checkNoError(t, c.changeReplicas(1, 4, 0))
+		checkNoError(t, c.changeReplicas(1, 5, 0))
+		time.Sleep(10 * time.Millisecond)
+		excludesNewVoters.Store(true)
+		result := leader.startProposal("acknowledged")
+		time.Sleep(10 * time.Millisecond)
+		c.rollBackNode(2, image)
+		c.cutLink(1, 2)
+		started := make(chan error, 1)
+		go func() { started <- c.nodes[2].start() }()
+		getResult := func(nodeID kv.NodeID) peerResult { return c.getProcess(2).host.peerCheck.state.Load().peers[nodeID] }
+		c.waitUntil(time.Second, "the response of node 3", func() bool { return c.getProcess(2) != nil && getResult(3).ends != nil })
+		c.cutLink(2, 3)
+		setFilter(false)
+		c.network.ReleaseHeldFrames()
+		checkNoError(t, <-result)
+		c.nodes[1].crash(simnet.CrashSilently)
+		c.nodes[3].crash(simnet.CrashSilently)
+		c.lostNodeID.Store(1)
+		checkNoError(t, <-started)
+		c.waitUntil(10*time.Second, "the loss of node 1", func() bool { return getResult(1).isSkipped })
+		c.network.HealPartitions()
+		c.network.SetFilter(nil)
+		c.requireCommitBesideLostNode(3)
 	})
 }

@@ -73,6 +73,7 @@ type peerResult struct {
 	unadoptedTerms  map[uint64]uint64         // The terms that a required peer has reported, and the local replicas have not reached.
 	recoveredNonce  uint64                    // Of the first process that has answered after its recovery, or 0.
 	round           uint64                    // The value of checkState.round before the last answered query.
+	lossRound       uint64                    // The first round after the loss that set needsSubstitutes, or 0 if that preceded the start.
 }
 
 func (r peerResult) isAwaited() bool { return r.isRequired && r.ends == nil }
@@ -184,7 +185,7 @@ func (p *peer) compareLogs() {
 		if result.isRequired {
 			result.unadoptedTerms = h.listUnadoptedTerms(mergeMaxima(result.unadoptedTerms, reportedTerms))
 		}
-		voters, startsRound := h.listReportedVoters(result.ends), false
+		voters := h.listReportedVoters(result.ends)
 		var previousState *checkState
 		check.updateState(func(state *checkState) {
 			previousState = check.state.Load()
@@ -192,9 +193,11 @@ func (p *peer) compareLogs() {
 			state.peers[p.nodeID] = result
 			state.mergeReportedVoters(voters)
 			state.reportedTerms = mergeMaxima(state.reportedTerms, reportedTerms)
-			startsRound = wasAwaited && state.startRound(result)
+			if wasAwaited {
+				state.startRound(result)
+			}
 		})
-		if startsRound {
+		if check.state.Load().round != previousState.round {
 			h.repeatOutdatedQueries()
 		}
 		h.repeatInconclusiveQueries(previousState)
@@ -209,7 +212,7 @@ func (p *peer) compareLogs() {
 func (p *peer) waitUntilQueryIsNeeded() bool {
 	for {
 		state := p.host.peerCheck.state.Load()
-		if result := state.peers[p.nodeID]; result.isRequired || result.hasFencedEnds || state.hasUnansweredPeer {
+		if result := state.peers[p.nodeID]; p.hasQueryRequest.Swap(false) || result.isRequired || result.hasFencedEnds || state.hasUnansweredPeer {
 			return true
 		}
 		if !p.waitForQueryTimer(nil) {

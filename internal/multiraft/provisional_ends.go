@@ -114,8 +114,8 @@ func (s *checkState) hasLargeGroupFloor(result peerResult) bool {
 
 // startRound outdates the earlier answers for each group in which result, the first answer of a required peer, is provisional or may
 // omit an unfinished comparison. As a leader, that peer may have committed an entry with a voter that had already answered, and then
-// lost it. startRound reports whether there is such a group.
-func (s *checkState) startRound(result peerResult) bool {
+// lost it.
+func (s *checkState) startRound(result peerResult) {
 	rounds := make(map[uint64]uint64, len(result.provisionalEnds))
 	for groupID := range result.provisionalEnds {
 		rounds[groupID] = s.round + 1
@@ -125,11 +125,14 @@ func (s *checkState) startRound(result peerResult) bool {
 			rounds[groupID] = s.round + 1
 		}
 	}
-	if len(rounds) == 0 {
-		return false
+	s.outdateAnswers(rounds)
+}
+
+// outdateAnswers starts a round for the groups of rounds, if any. The values of rounds are s.round+1.
+func (s *checkState) outdateAnswers(rounds map[uint64]uint64) {
+	if len(rounds) > 0 {
+		s.round, s.groupRounds = s.round+1, mergeMaxima(s.groupRounds, rounds)
 	}
-	s.round, s.groupRounds = s.round+1, mergeMaxima(s.groupRounds, rounds)
-	return true
 }
 
 // isEndOutdated reports whether the peer may have acknowledged an entry of groupID, to a leader that has restarted, after its

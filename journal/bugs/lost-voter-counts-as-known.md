@@ -15,10 +15,19 @@
   | The loss outdates the earlier responses | The leader committed after the holder had responded | `TestLossOfTheLeaderOutdatesTheEarlierResponses` |
   | A lost voter's provisional response is void | A second old disk promised a term, and its loss made that promise count | `TestProvisionalResponseOfALostVoterProvesNothing` |
 
+- **Two more:** a second model-run review found them by reading. In both, the old disk predates the change from three voters to five, so the store knew no
+  large group of the lost leader. Each test lost the commit in every run before its rule.
+
+  | Rule | Loss without it | Test |
+  | --- | --- | --- |
+  | After such a loss, a vote request with an unknown large membership makes the store query the candidate first | Every other voter had fenced the store, so it queried none | `TestOldDiskThatForgotItsLargeGroupWaitsBesideItsLostLeader` |
+  | The loss also outdates the responses for a group that a later response names | The lagging holder had responded with three voters, before the commit | `TestLossOfTheLeaderOutdatesTheResponsesForAGroupThatIsNamedLater` |
+
 - **Random schedules:** `TestRandomRollbacksBesideALostVoter` failed 38 of 600 seeds without these rules, and none of 4,000 with them. A variant with images
   from before a split or a membership change passed 1,500 seeds.
 - **Cost:** if two of five stores stay down and a third has crashed, declaring one of the two lost no longer suffices. `perkv status` names the other.
   Groups of three are unaffected: there, the lost and the restarted store are a majority, which is reported as an incident.
 - **What failed:** the first fix woke only the queries of a newly required peer that had never responded. One whose last response was inconclusive stayed paused, and
-  suspended a replica for ever: seed 22285, in 3 of 12 repeats. Every query now resumes, and 36 repeats passed. Only the simulation covers that.
+  suspended a replica for ever: seed 22285, in 3 of 12 repeats. Every query now resumes, and 36 repeats passed.
+  `TestLossOfAVoterResumesTheQueriesOfAProvisionalPeer` fails in 10 of 10 runs with the first fix alone.
 - **Rejected:** keeping the floor of a lost peer. No other log may ever reach it, and the replica would then never vote.

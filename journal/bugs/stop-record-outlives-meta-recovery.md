@@ -10,6 +10,7 @@
   have dereferenced the absent record during a graceful stop.
 - **Test:** `TestStopRecordFromBeforeARecoveryOfMetaProvesNothing` read the overwritten value without the fix, and failed in 10 of 10 runs.
   `TestStopRecordCoversOnlyAnUnacknowledgedUpdateOfItsOwnProcess` covers the absent record.
+  `TestStoreRecordsItsPendingPeersAgainAfterARecoveryOfMeta` fails in 10 of 10 runs without the rewrite.
 - **A relative:** the recovery also took the lost stores from a surviving member that lagged. Two stores that had returned since were then excused as witnesses,
   so the oracle bound counted as proven without them, and restarted stores did not wait for them. Such a member's declarations are now dropped.
   `TestRebuildTrustsNoDeclarationOfAnOutdatedMember` fails without that.

@@ -1,10 +1,13 @@
 package scenarios
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
@@ -52,5 +55,34 @@ func TestStopRecordFromBeforeARecoveryOfMetaProvesNothing(t *testing.T) {
 		s.RestartNodes(damaged, lagging)
 		requireUnavailableKey(s, "a")
 		s.Require(holder.Start())
+	})
+}
+
+// The next start of a store takes its pending peers from its fence record, which a recovery deletes.
+func TestStoreRecordsItsPendingPeersAgainAfterARecoveryOfMeta(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		absent, restarted, _ := findReplicaStores(s)
+		absentID, restartedID := s.FindNodeID(absent), s.FindNodeID(restarted)
+		absent.Kill()
+		s.RestartNodes(restarted)
+		waitForPendingPeer := func() {
+			s.Require(retry.WaitUntil(s.Context, func() error {
+				if record := updateFenceRecord(s, restartedID, nil); !slices.Contains(record.GetPendingNodeIds(), absentID) {
+					return fmt.Errorf("record=%v: expected %d in pending_node_ids", record, absentID)
+				}
+				return nil
+			}))
+		}
+		waitForPendingPeer()
+		time.Sleep(15 * time.Second) // The store fences the absent one, after which its record no longer changes.
+		for _, member := range s.ListMetaMembers()[:2] {
+			member.WipeDisk()
+		}
+		s.RestartNodes(s.ListMetaMembers()[:2]...)
+		s.RecoverMeta()
+		waitForPendingPeer()
+		s.Require(absent.Start())
 	})
 }

@@ -40,7 +40,7 @@ alternate. Differences below about 10% are noise. First the fast path alone, as 
 | 3 stores, 8 clients with 128 callers each, one run | 21,198 | 20,917 | 251 to 243 | 3.4 to 3.3 |
 
 The client's CPU rises by 5 to 15 us. Shared homes stay from 16 batches in flight to one range: they are as fast there, with 0.7 commands for a
-transfer instead of 1.9. A threshold of 4 gave 19,103 in the last row.
+transfer instead of 1.9. A threshold of 4 gave 19,103 in the last row. The threshold is [now 48](side-workloads.md#after-queued-commits-and-overlap-homes).
 
 Then the previous release against the build with this change, [eager followers](eager-followers.md) and deferred resolutions:
 

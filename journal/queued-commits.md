@@ -60,4 +60,8 @@ the absent mark in 12.
 ## What went wrong
 
 - The channel of a waiting request was kept in a pool, and so crossed between the virtual clocks of two tests.
+- A round first took at most 256 batches. On 12 separate machines in a closed loop, the busiest merchant's p99 was then 1,466 ms against 333 overall. The probable
+  cause is that only one round runs between two groups of the cashback wallet. The limit is now 2,048; those machines have not measured it.
+- A scan that passed a round's first commit waited for the later ones. It now compares the first start timestamp of the round (`firstStartTS`). The p99 of a hot
+  wallet's statement fell from 3.59 to 4.09 round trips to 3.52 to 3.66.
 - The first simulation run hung, for a bug next door: [row latches across a change of view](bugs/sequenced-row-latches.md).

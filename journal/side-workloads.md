@@ -70,6 +70,28 @@ commands instead of 8. Without those splits the CPU time equals the release's, b
 Four alternating runs of 0.8 s gave these shares for the front ends, with 256 callers: 98 to 109% for gRPC, 99 to 116% for JSON, and 100 to 128% for
 TiKV's client. With 16 TiKV callers they were 116, 144, 149 and 55%.
 
+## After queued commits and overlap homes
+
+Paired slices again. Each figure is the median of one series.
+
+| Workload | Share of the release's rate, % |
+| --- | --- |
+| Ten wallets | 93 to 100 |
+| 100 wallets | 92 to 99 |
+| 1,000 wallets | 92 to 96 |
+| 10,000 wallets | 104 to 122 |
+| A hot payer | 97 to 116 |
+| Declined transfers | About 200 |
+| Repeated transfers | About 180 |
+| A single caller | 112 to 115; about 100 on the same two wallets |
+| Batches of 1,000 keys, in order | 83, 112, 102, 95 |
+
+Repeated transfers were first at 83 to 93%, because they went to shared homes, where a failed condition costs three times as much as on the fast path. A client whose batches
+mostly fail now stays on the fast path. The others share homes from 48 batches in flight to a range. A threshold of 96 left 384 callers at 91 to 92%, against 108% with shared homes.
+
+Batches that wait for a failed store also count as in flight. The 48th then went to a home before any process had detected the failure, and locked a hot key there for 1.7 s
+(`TestBlindWritesToAnUnavailableRangeDoNotStopAHotKey`, half of its runs). A range on which no batch has finished for 250 ms therefore does not count as busy.
+
 ## Orphaned locks
 
 In virtual time at 500 transfers/s, with 1% of the batch coordinators crashing, the read p99 was 3.9 to 4.0 ms against 3.8 to 4.0 ms without

@@ -31,6 +31,15 @@ code about 15%, system calls 10%.
 | [Hot keys on the fast path](queued-commits.md) | 7 to 21% less server CPU time on 12 stores |
 | [A longer deferral of secondary commits](deferred-resolutions.md) | 8% fewer entries with 200 ranges |
 
+## A second run, without a conclusion
+
+With these changes, and shared homes only from 96 batches in flight, the same machine committed 51,700 to 57,800 transfers/s at 285 + 103 us. The release committed
+66,300, 29,100 and 66,500 at 266 + 80 us. The vCPUs waited 113 to 203 s for the host in the runs of the new build, and 10 to 85 s in those of the release. The
+run therefore shows no gain, and does not exclude a loss. One wallet received 28,639 to 30,216 transfers/s, with a p99 of 38 to 239 ms, outside the bounds.
+
+These variants made no measurable difference there: profile-guided optimization, three times the threshold of load splits (about 5% more on 8 cores), shared
+homes from 16 batches, and no shared homes.
+
 ## Not built
 
 - **A frame of requests as the unit of work.** With 12 stores, the workers' own cost, outside their handlers, is about 2% of the profile, and the whole scheduler

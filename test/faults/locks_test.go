@@ -13,7 +13,6 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/coordinator"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/workload"
 )
@@ -60,7 +59,7 @@ func TestOrphanedLocksBarelyDelayReadsOrTransfers(t *testing.T) {
 	if pair := runPair(0, workload.SkewUniform); pair[1].TransfersPerSecond < 0.9*pair[0].TransfersPerSecond {
 		violation = errors.Join(violation, errors.New("expected the closed loop to keep 90% of its throughput"))
 	}
-	knownbug.TolerateMissedTarget(t, "orphaned locks sometimes cost more than their limits", violation)
+	requireNoError(t, "compare the runs", violation)
 }
 
 func TestTenThousandOrphansAreSettledWithinFiveSeconds(t *testing.T) {

@@ -29,7 +29,7 @@ signature, field or format version are omitted.
 | `TestStoreWithALostDiskNeitherVotesNorLosesACommit` | `corrupt` requires the node id to be kept | The log is now [salvaged](bugs/damaged-log-frame-retires-node.md). The check of votes stays, and the new case `without_log` has the former assertions. |
 | Simulation | A store with a corrupt disk can be declared lost | **Weaker on availability**, as for a wiped disk: such a recovery may need an operator. |
 | `listProbes` of the failover tests | A probe of an absent hot key counts without a commit | **Slightly weaker** for that probe. The same tests bound the slowest call again. |
-| `TestOP5OverloadKeepsThroughputAndRecovers`, `TestOrphanedLocksBarelyDelayReadsOrTransfers` | [Expected failures](bugs/overload-misses-its-targets.md) | The limits are unchanged. The memory bound and any error after the recovery still fail the test. **Weaker:** a missed throughput or latency does not. |
+| `TestOP5OverloadKeepsThroughputAndRecovers` | [Expected failure](bugs/overload-misses-its-targets.md) | The limits are unchanged. The memory bound and any error after the recovery still fail the test. **Weaker:** a missed throughput or latency does not. |
 | `TestRollingRestartCausesNoClientError` | Its bound on transfers is [an expected failure](bugs/faults-at-the-peak.md) | The limit, timing and workload are unchanged. **Weaker:** the transfers of one restart may take up to 1 s, as the known ones did. Any other call above 800 ms fails it. |
 | `TestFaultsAtThePeakDelayNoCall` | [At least as many callers as measured the peak](bugs/faults-at-the-peak.md) | The same rate, fault and limits. Latency still counts from the scheduled arrival. |
 | `TestST3FailedOperationIsNeverRetriedOrAcknowledged` | [The failure comes while the log is idle](bugs/log-failure-test-is-flaky.md) | The same assertions. `TestST3SyncThatRacesWithAFailureIsNeverRetriedOrAcknowledged` fails each operation while other syncs run. |

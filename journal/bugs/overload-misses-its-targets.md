@@ -14,5 +14,7 @@
   - Orphaned locks met every limit in two runs. The read p99 with them was 0.6 to 1.9 times that without, and the closed loop kept 95 and 106%.
 - **Cause:** the slow reads do not come from orphaned locks. No defect was found behind the other misses, which are as large as the host's variation.
 - **Fix:** with [fewer calls in flight at saturated stores](../backlogs.md), the overload committed 97, 95 and 92% of the peak, so that target is an ordinary assertion.
-  The later p99, which one of those runs missed, and the orphaned locks stay expected failures.
+  The later p99, which one of those runs missed, stays an expected failure.
+- **Repeated** with 5 stores at 4,000 transfers/s, on 8 vCPUs without other jobs: orphaned locks met every limit in 3 of 3 runs. The slowest read took 15 to 29 ms, the read
+  p99 was 1.0 to 1.7 times that without them, and the closed loop kept 98 to 99%. That test is now an ordinary assertion.
 - **Cost:** none.

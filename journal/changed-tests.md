@@ -116,7 +116,7 @@ The batches of the first four tests could take the fast path, so they no longer 
 
 | Old test | New test | Why |
 | --- | --- | --- |
-| `TestLogIsPacedOnlyWhileMostPeersHaveAHighLatency` | `TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed` | The pacing of loops replaces that of syncs. The new test has the same three steps, counts entries instead of reading the setting, and times a single caller. |
+| `TestLogIsPacedOnlyWhileMostPeersHaveAHighLatency` | `TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed`, `TestSyncsArePacedOnlyWhileTheNodeIsBusyAndItsPeersAreDelayed` | Pacing follows the queueing delay and the load, not the latency. The first has the same three steps. Both count entries or syncs instead of reading the setting, and time a single caller. |
 | `TestOnlyABusyReaderOnAFastNetworkLeavesTheConfirmationToTheLeader` | `TestBusyReaderConfirmsItsReadsOnEveryNetwork` | The exception for fast networks is removed, so the second half expects all reads instead of none. |
 | `TestPacedWriterDelaysOnlyFramesThatFollowAWrite` | `TestPacedWriterDelaysOnlyFramesThatFollowAWriteOfABusyConnection` | The same assertions, after the connection has become busy. Before that, no frame may wait. |
 

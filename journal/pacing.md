@@ -51,6 +51,21 @@ factor keeps the jitter of a real network from counting. With 24 stores on 8 idl
 | 4 ms, and one confirmation in flight for each peer | 18,215 | 303 | 0.75 | 0.24 | 6.1 |
 | **4 ms, and clients confirm their reads** | 19,574 | 275 | 0.73 | 0.23 | 4.3 |
 
+## Syncs again
+On 32 cores that rule also limits itself: the mean interval was 1.1 to 2.4 ms. The gap between syncs, which the loops' pacing had replaced, turned out to be the
+better second step. 24 stores, four clusters, three alternations in each, on a partly contended host:
+
+| Variant | Transfers/s | Transfer p50, ms |
+| --- | --- | --- |
+| No pacing | 28,878, 35,287, 35,585, 31,358 | 38 to 47 |
+| Loops paced by the rule | 28,810, 40,704, 35,210, 34,817 | 38 to 55 |
+| Turns always 4 ms apart | 36,563, 39,629, 43,421, 38,171 | 41 to 47 |
+| The rule, and syncs always 8 ms apart | 34,684, 42,739, 43,941, 42,307 | 38 to 47 |
+
+Hysteresis would hold the turns at 4 ms, but could keep an unsaturated cluster paced after one burst. The gap between syncs instead scales with their latency, which is
+2 ms when 24 stores share a disk and 0.5 ms for 3. That rule was measured only on 8 cores: 12,482 against 11,305 transfers/s with 24 stores, where it chose
+6.5 ms on average. With 3 stores below saturation it never applied.
+
 ## Busy clients confirm their reads
 A busy client on a fast network used to leave the confirmation of its reads to the leader, to save its own CPU time. That choice came from 3 stores.
 With 24, a leader's round serves few reads and takes two writes, whereas a client's query often shares the write of another read. The exception is removed:

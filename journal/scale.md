@@ -31,8 +31,8 @@ transfers/s each. The store's own profile is flat: system calls 24%, Raft 21%, p
 - **A minimum gap between writes** (kept) delays only a frame that follows another. With the same gap for log syncs, on 60
   stores: at 48,000/s, T 51/317 R 29/67 became T 47/332 R 23/56; at 80,000/s, 17,924 errors on one client became 3,695,
   and the network's own round trip fell from 6.6 to 4.4 ms. The two gaps were not measured apart. They apply when the
-  kernel measured at least 1 ms for the TCP handshake, which CPU load does not inflate, so loopback is unaffected. [Pacing by load](pacing.md) has since replaced
-  the gap between syncs, and limited the gap between writes to busy connections.
+  kernel measured at least 1 ms for the TCP handshake, which CPU load does not inflate, so loopback is unaffected. [Pacing by load](pacing.md) has since limited
+  both gaps to busy nodes and connections.
 
 ## A hot key never recovered from a failover
 

@@ -55,7 +55,7 @@ func (h *Host) runMonitor() {
 			m.wasSlow, change.isLocal = isSlow, true
 		}
 		peers := h.listPeers()
-		h.latency.queueingDelay.Store(int64(estimateQueueingDelay(peers)))
+		h.updatePacing(peers)
 		for _, p := range peers {
 			if p.advanceTick() {
 				change.nodeIDs = append(change.nodeIDs, p.nodeID)

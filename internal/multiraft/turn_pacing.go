@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,22 +15,45 @@ const (
 	maxTurnInterval = 4 * time.Millisecond
 	// minPacedInputCount is the number of messages and commands that a paced turn must collect on average.
 	minPacedInputCount = 4
+
+	// From minSyncQueueingDelay on, a busy node spends at most 1/syncLatencyFactor of the time in syncs, unless the interval would
+	// exceed syncQueueingFactor times the queueing delay, or maxSyncInterval. That matters if several stores share a disk.
+	minSyncQueueingDelay = 700 * time.Microsecond
+	syncLatencyFactor    = 5
+	syncQueueingFactor   = 8
+	maxSyncInterval      = 8 * time.Millisecond
 )
 
-// turnPacer holds the minimum time between the starts of two turns. Only a loop's goroutine uses it.
+// turnPacer holds the minimum time between the starts of two turns. Only a loop's goroutine modifies it.
 type turnPacer struct {
 	interval   time.Duration // 0, or from minTurnInterval to maxTurnInterval.
 	inputCount int           // Messages and commands since updateTime.
 	updateTime time.Time
+	isBusy     atomic.Bool // The input would suffice for maxTurnInterval. The monitor reads it.
 }
 
 // updateInterval runs once for each tick.
 func (p *turnPacer) updateInterval(queueingDelay time.Duration, now time.Time) {
-	interval := min(queueingDelay, maxTurnInterval)
-	if interval < minTurnInterval || time.Duration(p.inputCount)*interval/minPacedInputCount < now.Sub(p.updateTime) {
-		interval = 0
+	hasInput := func(interval time.Duration) bool {
+		return time.Duration(p.inputCount)*interval/minPacedInputCount >= now.Sub(p.updateTime)
 	}
-	*p = turnPacer{interval: interval, updateTime: now}
+	p.isBusy.Store(hasInput(maxTurnInterval))
+	p.interval = min(queueingDelay, maxTurnInterval)
+	if p.interval < minTurnInterval || !hasInput(p.interval) {
+		p.interval = 0
+	}
+	p.inputCount, p.updateTime = 0, now
+}
+
+// updatePacing publishes the queueing delay to the loops, and sets the log's sync interval. The monitor calls it once a tick.
+func (h *Host) updatePacing(peers []*peer) {
+	queueingDelay, syncInterval := estimateQueueingDelay(peers), time.Duration(0)
+	h.latency.queueingDelay.Store(int64(queueingDelay))
+	if queueingDelay >= minSyncQueueingDelay && slices.ContainsFunc(h.loops, func(l *loop) bool { return l.pacer.isBusy.Load() }) {
+		syncLatency := time.Duration(h.latency.syncUs.Load()) * time.Microsecond
+		syncInterval = min(syncLatencyFactor*syncLatency, syncQueueingFactor*queueingDelay, maxSyncInterval)
+	}
+	h.log.SetSyncInterval(syncInterval)
 }
 
 // waitForTurn returns once the turn after the one that began at startTime is due.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -46,6 +47,8 @@ func TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed(t *testing.T) {
 		}{{"node2", delay, false}, {"node3", delay, true}, {"node2", testLatency, false}} {
 			c.network.SetLink("node1", step.nodeName, simnet.Link{Latency: step.latency})
 			time.Sleep(3 * time.Second)
+			leader.group.loop.postTask(func() {}) // A paced loop would delay the turn after this one.
+			time.Sleep(testLatency)
 			if latency := measureProposal(t, leader); step.isPaced && latency != delay+testLatency {
 				t.Errorf("latency=%v for a single caller: expected the round trip, %v", latency, delay+testLatency)
 			}
@@ -55,6 +58,43 @@ func TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed(t *testing.T) {
 				t.Errorf("node=%s latency=%v entry_count=%d: expected is_paced=%v, which means about %d entries",
 					step.nodeName, step.latency, entryCount, step.isPaced, pacedCount)
 			}
+		}
+	})
+}
+
+func TestSyncsArePacedOnlyWhileTheNodeIsBusyAndItsPeersAreDelayed(t *testing.T) {
+	const (
+		syncDelay       = maxSyncInterval / 4
+		commandCount    = 600
+		commandInterval = entryInterval / 2
+		pacedCount      = uint64(commandCount * commandInterval / maxSyncInterval)
+	)
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapMeasuredGroup(1)
+		c.nodes[1].syncDelay.Store(int64(syncDelay))
+		c.nodes[3].syncDelay.Store(int64(2 * maxSyncInterval)) // A commit thus needs the leader's sync.
+		log := leader.process.host.log
+		for _, latency := range []time.Duration{testLatency, minTurnInterval} { // Neither paces the loop.
+			c.network.SetLink("node1", "node2", simnet.Link{Latency: latency})
+			c.network.SetLink("node1", "node3", simnet.Link{Latency: latency})
+			var latencies []time.Duration
+			for range 30 { // The node measures its syncs, and is not busy.
+				time.Sleep(tickInterval)
+				measureProposal(t, leader)
+				latencies = append(latencies, measureProposal(t, leader))
+			}
+			// Pacing would delay every one of these, whereas other syncs of the log delay a few.
+			if latencies = latencies[20:]; slices.Min(latencies) > syncDelay {
+				t.Errorf("latencies=%v for a single caller: expected %v", latencies, syncDelay)
+			}
+			countEntriesOfStream(t, leader, 3*commandCount, commandInterval)
+			firstSequence := log.GetPosition().Sequence
+			countEntriesOfStream(t, leader, commandCount, commandInterval)
+			syncCount, isPaced := log.GetPosition().Sequence-firstSequence, latency == minTurnInterval
+			if isPaced != (syncCount <= 2*pacedCount) {
+				t.Errorf("latency=%v sync_count=%d: expected is_paced=%v, which means about %d syncs", latency, syncCount, isPaced, pacedCount)
+			}
+			time.Sleep(time.Second)
 		}
 	})
 }

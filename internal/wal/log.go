@@ -67,7 +67,8 @@ type Position struct{ Incarnation, Nonce, Sequence uint64 }
 
 // Log is safe for concurrent use.
 type Log struct {
-	syncLatency atomic.Int64 // See TakeSyncLatency.
+	syncInterval atomic.Int64 // In nanoseconds.
+	syncLatency  atomic.Int64 // See TakeSyncLatency.
 
 	config     Config
 	recycler   *recycler

@@ -29,6 +29,9 @@ const (
 	// A request's key is sampled with a probability of its cost divided by costPerSampledKey.
 	costPerSampledKey              = 64
 	minSampledKeys, maxSampledKeys = 16, 128
+	// Load of fewer than maxSampledKeys requests in an interval splits a range only at a key that has divided it in
+	// bulkBalancedIntervalCount further intervals. One may be a coincidence, such as the start of a job's second pass over its rows.
+	bulkBalancedIntervalCount = 3
 	// minReportedLoadChange keeps the many ranges that have an occasional request out of the heartbeats.
 	minReportedLoadChange = 8
 	// smoothedIntervalCount is the length of the moving average under sustained load. Noise in it moves leaders.
@@ -41,13 +44,14 @@ type loadMeter struct {
 	cost               atomic.Int64
 	continuationCredit atomic.Int64 // The cost of background pages that still counts in this interval.
 
-	mutex        sync.Mutex
-	sampleCount  int      // In the current interval.
-	keys         [][]byte // A uniform sample of the current interval.
-	rate         float64  // Smoothed cost per second.
-	activeCount  int      // Consecutive intervals with a request, up to smoothedIntervalCount.
-	reportedRate float64
-	medianKey    []byte // Of the previous interval, if its load was high.
+	mutex         sync.Mutex
+	sampleCount   int      // In the current interval.
+	keys          [][]byte // A uniform sample of the current interval.
+	rate          float64  // Smoothed cost per second.
+	activeCount   int      // Consecutive intervals with a request, up to smoothedIntervalCount.
+	reportedRate  float64
+	medianKey     []byte // Of an earlier interval, if the load has been high since.
+	balancedCount int    // The later intervals whose requests medianKey has divided.
 }
 
 func isSampled() bool { return rand.Uint32N(sampleInterval) == 0 }
@@ -115,13 +119,14 @@ func (m *loadMeter) addCost(key []byte, cost int) {
 }
 
 // finishInterval returns whether the rate has changed enough to be reported, and a key to split at, or nil. The key
-// is the previous interval's median, if it also divides this interval's requests. A single hot key or a sequential
+// is an earlier interval's median, if it also divides this interval's requests. A single hot key or a sequential
 // scan never yields one.
 func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64) (isChanged bool, splitKey []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	rate, keys, candidate := float64(m.cost.Swap(0))/elapsed.Seconds(), m.keys, m.medianKey
-	m.sampleCount, m.keys, m.medianKey = 0, nil, nil
+	balancedCount := m.balancedCount + 1
+	m.sampleCount, m.keys, m.medianKey, m.balancedCount = 0, nil, nil, 0
 	m.continuationCredit.Store(0)
 	if m.activeCount = min(m.activeCount+1, smoothedIntervalCount); rate == 0 {
 		m.activeCount = 0
@@ -135,10 +140,16 @@ func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64) (is
 			leftCount, _ := slices.BinarySearchFunc(keys, key, bytes.Compare)
 			return min(leftCount, len(keys)-leftCount) >= len(keys)/5
 		}
-		if candidate != nil && isBalanced(candidate) {
+		switch {
+		case candidate == nil || !isBalanced(candidate):
+			m.medianKey = keys[len(keys)/2]
+			if !isBalanced(m.medianKey) {
+				m.medianKey = kv.GetNextKey(m.medianKey) // A hot median key may balance the halves from the left one.
+			}
+		case len(keys) < maxSampledKeys && balancedCount < bulkBalancedIntervalCount:
+			m.medianKey, m.balancedCount = candidate, balancedCount
+		default:
 			splitKey, m.rate = candidate, m.rate/2
-		} else if m.medianKey = keys[len(keys)/2]; !isBalanced(m.medianKey) {
-			m.medianKey = kv.GetNextKey(m.medianKey) // A hot median key may balance the halves from the left one.
 		}
 	}
 	isChanged = math.Abs(m.rate-m.reportedRate) > max(m.reportedRate/8, minReportedLoadChange) || m.rate == 0 && m.reportedRate != 0

@@ -29,3 +29,26 @@ func TestBackgroundPagesCountOnlyAfterAFirstPage(t *testing.T) {
 		t.Errorf("cost=%d for a scan that begins in the range: expected %d", r.load.cost.Load(), 100+continuationCost)
 	}
 }
+
+// Each pass writes the same 25 keys, which stand for large transactions, in one interval.
+func TestLargeRequestsSplitARangeOnlyIfTheirLoadLasts(t *testing.T) {
+	var meter loadMeter
+	runPass := func() (splitKey []byte) {
+		for index := range 25 {
+			meter.addCost([]byte{byte(index)}, 4000*writtenKeyCost)
+		}
+		_, splitKey = meter.finishInterval(loadInterval, splitLoadPerCPU)
+		return splitKey
+	}
+	for burstIndex := range 2 {
+		meter.finishInterval(loadInterval, splitLoadPerCPU) // An idle interval discards the earlier passes.
+		for passIndex := range 3 {
+			if splitKey := runPass(); splitKey != nil {
+				t.Fatalf("burst_index=%d pass_index=%d split_key=%x: expected no split", burstIndex, passIndex, splitKey)
+			}
+		}
+	}
+	if splitKey := runPass(); string(splitKey) != "\x0c" {
+		t.Errorf("split_key=%x after 4 passes: expected the median, 0c", splitKey)
+	}
+}

@@ -162,5 +162,5 @@ func (g *Group) repeatQueriesForLargeGroup(candidateID kv.NodeID, membershipVers
 			hasInconclusivePeer = true
 		}
 	}
-	return g.host.queryCandidateBesideLostPeer(state, candidateID) || hasInconclusivePeer
+	return g.host.queryCandidateBesideLostPeer(g.id, candidateID, membershipVersion) || hasInconclusivePeer
 }

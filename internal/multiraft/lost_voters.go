@@ -108,9 +108,13 @@ func (h *Host) queryNewlyRequiredPeers(previousState *checkState) {
 	}
 }
 
-// queryCandidateBesideLostPeer upholds invariant 4 for a candidate whose large membership no response has named. It reports whether
-// it has requested a query, whose response will name that membership.
-func (h *Host) queryCandidateBesideLostPeer(state *checkState, candidateID kv.NodeID) bool {
+// queryCandidateBesideLostPeer upholds invariant 4 for a candidate whose large membership of groupID no response has named. It
+// reports whether it has requested a query, whose response will name that membership.
+func (h *Host) queryCandidateBesideLostPeer(groupID uint64, candidateID kv.NodeID, membershipVersion uint64) bool {
+	state := h.peerCheck.state.Load()
+	if membershipVersion <= state.startupGroups[groupID].membershipVersion {
+		return false // requireSubstitutes has seen that membership, and listReportedVoters would never report it.
+	}
 	if candidate, isQueried := state.peers[candidateID]; !isQueried || candidate.isSkipped {
 		return false
 	}

@@ -237,3 +237,20 @@ func TestLossOfTheLeaderOutdatesTheResponsesForAGroupThatIsNamedLater(t *testing
 		c.requireCommitBesideLostNode(3)
 	})
 }
+
+// Responses report no membership that the log has committed, so a replica whose replay cannot reach it would never vote.
+func TestVoteBesideALostPeerWaitsOnlyForAMembershipThatTheLogLacks(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.commitOnHolders([]kv.NodeID{1, 2, 3}, nil)
+		c.startBesideLostNode(1, true)
+		c.startNodes(3)
+		c.waitForConvergence(1, 10*time.Second)
+		g, state := c.findMachine(1, 2).group, c.getProcess(2).host.peerCheck.state.Load
+		c.waitUntil(10*time.Second, "the end of the comparison", func() bool { return len(state().pendingNodeIDs) == 0 })
+		version := state().startupGroups[1].membershipVersion
+		if g.host.queryCandidateBesideLostPeer(1, 4, version) || !g.host.queryCandidateBesideLostPeer(1, 4, version+1) {
+			t.Errorf("expected a wait only for a candidate above membership_version=%d", version)
+		}
+	})
+}

@@ -76,15 +76,20 @@ Paired slices again. Each figure is the median of one series.
 
 | Workload | Share of the release's rate, % |
 | --- | --- |
-| Ten wallets | 93 to 100 |
+| Ten wallets | 92 to 104 |
 | 100 wallets | 92 to 99 |
-| 1,000 wallets | 92 to 96 |
+| 1,000 wallets | 92 to 96; on the last build 88 and 100 on 3 busy cores, and 90 on 8 |
 | 10,000 wallets | 104 to 122 |
 | A hot payer | 97 to 116 |
 | Declined transfers | About 200 |
 | Repeated transfers | About 180 |
 | A single caller | 112 to 115; about 100 on the same two wallets |
-| Batches of 1,000 keys, in order | 83, 112, 102, 95 |
+| Batches of 1,000 keys, in order | 83, 112, 102, 95; on the last build 97 and 104 |
+| New wallets, 384 callers | 91 to 94, which is below the threshold of shared homes |
+| 16 TiKV callers, 48 alternating runs on 3 busy cores | 106 |
+
+Eleven of the 48 TiKV pairs were below 90%. Six of them were consecutive, at 35 to 71%, and one was at 8%, while the release kept its rate. A further
+series of 85 s had no such drop and no latency event. The machine's load average was 50 to 118; the cause is unknown.
 
 Repeated transfers were first at 83 to 93%, because they went to shared homes, where a failed condition costs three times as much as on the fast path. A client whose batches
 mostly fail now stays on the fast path. The others share homes from 48 batches in flight to a range. A threshold of 96 left 384 callers at 91 to 92%, against 108% with shared homes.

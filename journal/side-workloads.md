@@ -76,7 +76,7 @@ Paired slices again. Each figure is the median of one series.
 
 | Workload | Share of the release's rate, % |
 | --- | --- |
-| Ten wallets | 92 to 104 |
+| Ten wallets | 91 to 104 |
 | 100 wallets | 92 to 99 |
 | 1,000 wallets | 92 to 96; on the last build 88 and 100 on 3 busy cores, and 90 on 8 |
 | 10,000 wallets | 104 to 122 |

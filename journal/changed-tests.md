@@ -156,3 +156,14 @@ A model-run review that wrote none of these changes removed the code that each t
 | `TestCallersThatRepeatRejectionsAtOnceAreDelayed` | Deadlines of 60 ms instead of 80 | They must be below the predicted wait, whose margin is now 1.5 instead of 2. The bound is the same. |
 | `TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish`, `TestBusyCPUsAloneNeverLowerTheLimitBelowTheLongestLatency` | The run queue delay is just above 10 ms instead of 20 ms | The excess now raises the limit, which `TestLimitGrowsWhileArrivalsFillTheRunQueue` covers. The expected limits are the same. |
 | `waitForBackup` and the count of windows in the fault rounds | The same | It waits for exactly one window that reaches the present. A base that finished before the log had reached it was a second window for a moment, and failed a run. A gap still fails, at the timeout. |
+
+## A further review
+
+A model-run review that wrote none of these changes compared each test with its earlier text. It removed no code to see them fail.
+
+| Tests | Result |
+| --- | --- |
+| `TestHoldsAreCreatedAndDeletedOnBothServers`, `TestCompleteTSCoversADelayedOnePhaseCommit`, `TestPointReadsPassADeferredSecondaryCommit`, `waitForBackup` | As strict. They have another error reason for a time in seconds, or a longer wait before the same assertions. |
+| `TestPathFlagsRefuseNonLocalPaths` | As strict, except for the three spellings that now name a bucket. |
+| `TestRotationOfTheAuthorityFailsNoCall`, `TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed`, the payment recipe tests | Stricter. The recipe's ledger check reads only the listed wallets, where it scanned all, but it asserted only on those before too. |
+| `TestFaultsAtThePeakDelayNoCall`, `TestRollingRestartAtThePeakDelaysNoCall` | **Weaker** in their load, 80% of the peak instead of 100%. An error fails them, but a delay is an expected failure. |

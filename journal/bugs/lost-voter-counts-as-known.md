@@ -24,7 +24,9 @@
   | The loss also outdates the responses for a group that a later response names | The lagging holder had responded with three voters, before the commit | `TestLossOfTheLeaderOutdatesTheResponsesForAGroupThatIsNamedLater` |
 
 - **Random schedules:** `TestRandomRollbacksBesideALostVoter` failed 38 of 600 seeds without these rules, and none of 4,000 with them. A variant with images
-  from before a split or a membership change passed 1,500 seeds.
+  from before a split or a membership change passed 1,500 seeds. Those had missed the last two losses.
+  With all rules, such a variant passed 1,200 seeds in which each follower had fenced another with a probability of 2/3.
+- **Limit:** a candidate that was itself lost at the store's start is not queried. Its declaration makes three of five stores faulty.
 - **Cost:** if two of five stores stay down and a third has crashed, declaring one of the two lost no longer suffices. `perkv status` names the other.
   Groups of three are unaffected: there, the lost and the restarted store are a majority, which is reported as an incident.
 - **What failed:** the first fix woke only the queries of a newly required peer that had never responded. One whose last response was inconclusive stayed paused, and

@@ -6,8 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"os"
+	"strings"
 	"time"
 
 	"github.com/perkv/perkv/client"
@@ -30,7 +29,11 @@ type transfer struct {
 // getKey quotes wallet, so that no name can produce a key of another wallet.
 func getKey(wallet, name string) []byte { return fmt.Appendf(nil, "wallet/%q/%s", wallet, name) }
 
-func formatRecord(t transfer) []byte { return fmt.Appendf(nil, "%d to %q", t.amount, t.payee) }
+func getBalanceKey(wallet string) []byte { return getKey(wallet, "balance") }
+
+func getLedgerKey(wallet, id string) []byte { return getKey(wallet, fmt.Sprintf("ledger/%q", id)) }
+
+func formatRecord(t transfer) []byte { return fmt.Appendf(nil, "%d to %q", -t.amount, t.payee) }
 
 func insertEntry(wallet string, amount int64, note string) client.Operation {
 	return client.InsertSequencedValue(getKey(wallet, "count"), getKey(wallet, "entry/"), fmt.Appendf(nil, "%d %s", amount, note))
@@ -42,10 +45,11 @@ func executeTransfer(ctx context.Context, db *client.Client, t transfer) error {
 		return errInvalidTransfer
 	}
 	_, err := db.ExecuteBatch(ctx,
-		client.InsertValue(getKey(t.payer, "transfer/"+t.id), formatRecord(t)),
-		client.AddInt64WithMinimum(getKey(t.payer, "balance"), -t.amount, 0),
-		client.RequireKey(getKey(t.payee, "balance")),
-		client.AddInt64(getKey(t.payee, "balance"), t.amount),
+		client.InsertValue(getLedgerKey(t.payer, t.id), formatRecord(t)),
+		client.AddInt64WithMinimum(getBalanceKey(t.payer), -t.amount, 0),
+		client.RequireKey(getBalanceKey(t.payee)),
+		client.AddInt64(getBalanceKey(t.payee), t.amount),
+		client.InsertValue(append(getLedgerKey(t.payee, t.id), "/"+t.payer...), fmt.Append(nil, t.amount)),
 		insertEntry(t.payer, -t.amount, "to "+t.payee).AppendResult(1),
 		insertEntry(t.payee, t.amount, "from "+t.payer).AppendResult(3))
 	if failed, ok := errors.AsType[*client.OperationError](err); ok {
@@ -72,7 +76,7 @@ func settleTransfer(ctx context.Context, db *client.Client, t transfer, timeout 
 	if attemptErr == nil || errors.Is(attemptErr, errInvalidTransfer) {
 		return attemptErr == nil, attemptErr
 	}
-	_, err = db.ExecuteBatch(ctx, client.InsertValue(getKey(t.payer, "transfer/"+t.id), []byte("cancelled")))
+	_, err = db.ExecuteBatch(ctx, client.InsertValue(getLedgerKey(t.payer, t.id), []byte("cancelled")))
 	switch existing, hasRecord := errors.AsType[*client.OperationError](err); {
 	case hasRecord && bytes.Equal(existing.Value, formatRecord(t)):
 		return true, nil
@@ -84,21 +88,22 @@ func settleTransfer(ctx context.Context, db *client.Client, t transfer, timeout 
 	return false, attemptErr
 }
 
-func printStatement(ctx context.Context, output io.Writer, snapshot *client.Snapshot, wallet string) error {
+func formatStatement(ctx context.Context, snapshot *client.Snapshot, wallet string) (string, error) {
+	var statement strings.Builder
 	start, end := client.GetPrefixRange(getKey(wallet, "entry/"))
 	for row, err := range snapshot.ScanRange(ctx, start, end, client.ScanOptions{}) {
 		if err != nil {
-			return err
+			return "", err
 		}
 		text, balance := row.Value[:len(row.Value)-8], int64(binary.BigEndian.Uint64(row.Value[len(row.Value)-8:]))
-		fmt.Fprintf(output, "#%d: %s, balance %d\n", binary.BigEndian.Uint64(row.Key[len(start):]), text, balance)
+		fmt.Fprintf(&statement, "#%d: %s, balance %d\n", binary.BigEndian.Uint64(row.Key[len(start):]), text, balance)
 	}
-	return nil
+	return statement.String(), nil
 }
 
 // depositFunds creates wallet if it is absent.
 func depositFunds(ctx context.Context, db *client.Client, wallet string, amount int64) error {
-	_, err := db.ExecuteBatch(ctx, client.AddInt64(getKey(wallet, "balance"), amount), insertEntry(wallet, amount, "deposit").AppendResult(0))
+	_, err := db.ExecuteBatch(ctx, client.AddInt64(getBalanceKey(wallet), amount), insertEntry(wallet, amount, "deposit").AppendResult(0))
 	return err
 }
 
@@ -124,10 +129,10 @@ func ExampleClient_ExecuteBatch() {
 	fmt.Println(executeTransfer(ctx, db, transfer{"t1", "ada", "grace", 70}))
 	fmt.Println(executeTransfer(ctx, db, transfer{"t2", "ada", "grace", 70}))
 	fmt.Println(executeTransfer(ctx, db, transfer{"t3", "ada", "grcae", 10}))
-	_, err := db.ExecuteBatch(ctx, client.InsertValue(getKey("ada", "transfer/t4"), []byte("cancelled")))
+	_, err := db.ExecuteBatch(ctx, client.InsertValue(getLedgerKey("ada", "t4"), []byte("cancelled")))
 	exitOnError(err)
 	fmt.Println(executeTransfer(ctx, db, transfer{"t4", "ada", "grace", 10}))
-	result, err := db.ExecuteBatch(ctx, client.RequireKey(getKey("grace", "balance")))
+	result, err := db.ExecuteBatch(ctx, client.RequireKey(getBalanceKey("grace")))
 	exitOnError(err)
 	fmt.Println("grace has", binary.BigEndian.Uint64(result.Values[0]))
 	// Output:
@@ -155,7 +160,7 @@ func ExampleClient_ExecuteBatch_unknownOutcome() {
 			exitOnError(err)
 		}
 	}
-	result, err := db.ExecuteBatch(ctx, client.RequireKey(getKey("grace", "balance")))
+	result, err := db.ExecuteBatch(ctx, client.RequireKey(getBalanceKey("grace")))
 	exitOnError(err)
 	fmt.Println("outcomes match the balance:", binary.BigEndian.Uint64(result.Values[0]) == paidCount)
 	// Output: outcomes match the balance: true
@@ -177,7 +182,9 @@ func ExampleInsertSequencedValue() {
 	snapshot, err := db.OpenSnapshotAt(ctx, ts)
 	exitOnError(err)
 	defer snapshot.Close()
-	exitOnError(printStatement(ctx, os.Stdout, snapshot, "ada"))
+	statement, err := formatStatement(ctx, snapshot, "ada")
+	exitOnError(err)
+	fmt.Print(statement)
 	exitOnError(db.DeleteHold(ctx, "end-of-day"))
 	// Output:
 	// #1: 100 deposit, balance 100

@@ -33,9 +33,9 @@ type ledgerTotals struct{ entryCount, balance int64 }
 // and that it ends at the counter and the balance of snapshot.
 func (f *fixture) readLedger(snapshot *client.Snapshot, wallet string) (totals ledgerTotals) {
 	f.Helper()
-	var statement strings.Builder
-	f.requireSuccess(printStatement(f.ctx, &statement, snapshot, wallet))
-	for line := range strings.Lines(statement.String()) {
+	statement, err := formatStatement(f.ctx, snapshot, wallet)
+	f.requireSuccess(err)
+	for line := range strings.Lines(statement) {
 		var number, amount int64
 		_, err := fmt.Sscanf(line, "#%d: %d", &number, &amount)
 		f.requireSuccess(err)
@@ -112,12 +112,12 @@ func TestDeclinedTransferNeverPaysThroughDelayedAttempt(t *testing.T) {
 
 func TestEachTransferHasItsOwnLedgerEntries(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
-		wallets := []string{"a", "b", "c", "a/b", `a"/transfer/b`}
+		wallets := []string{"a", "b", "c", "a/b", `a"/ledger/b`}
 		f.createWallets(wallets...)
 		transfers := []transfer{
 			{"1", "a", "c", 1}, {"1", "b", "c", 2}, {"1", "c", "a", 3}, // One id, three payers.
 			{"b/2", "a", "c", 4}, {"b%2F2", "a", "c", 4}, {"2/a", "c", "b", 5}, // The separator.
-			{"2", "a/b", "c", 4}, {"1/a", "c", "b", 5}, {"2", "a", "c", 5}, {"2", wallets[4], "c", 6}, {`b"/transfer/2`, "a", "c", 7},
+			{"2", "a/b", "c", 4}, {"1/a", "c", "b", 5}, {"2", "a", "c", 5}, {"2", wallets[4], "c", 6}, {`b"/ledger/2`, "a", "c", 7},
 		}
 		for range 2 {
 			for _, next := range transfers {

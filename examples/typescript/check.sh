@@ -16,5 +16,7 @@ else
 fi
 "$directory/perkv" cluster start --directory "$directory/cluster" --base-port 0 --memory-limit 256MiB
 gateway_url="http://$(node -p 'require(process.argv[1]).gateway_address' "$directory/cluster/cluster.json")"
-node dist/transfer.js "$gateway_url"
-node dist/lost_replies.js "$gateway_url"
+for example in transfer statements; do
+  node "dist/$example.js" "$gateway_url"
+  node dist/lost_replies.js "$gateway_url" "$example"
+done

@@ -1,7 +1,8 @@
-// Encodings and retries that any client of a perkv gateway needs.
+// The encodings, retries and cancellation that the examples share.
+import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
-import { ConnectError } from "@connectrpc/connect";
-import { type ErrorDetail, ErrorDetailSchema, Reason } from "./generated/gateway/gateway_pb.js";
+import { type Client, ConnectError } from "@connectrpc/connect";
+import { type ErrorDetail, ErrorDetailSchema, type Gateway, Reason } from "./generated/gateway/gateway_pb.js";
 
 export const maxAttemptCount = 20;
 const retryDelayMs = 250;
@@ -35,4 +36,21 @@ export async function retryCall<Result>(call: () => Promise<Result>): Promise<Re
       await sleep(retryDelayMs * Math.random());
     }
   }
+}
+
+/** The transfer may be paid, now or later. Every other error of a transfer means that it is never paid. */
+export class UnknownOutcomeError extends Error {}
+
+/** Inserts a cancellation record unless transferKey has a value, and returns its value, which is the final outcome. */
+export async function cancelTransfer(gateway: Client<typeof Gateway>, transferKey: Uint8Array): Promise<Uint8Array> {
+  const action = { case: "insertValue", value: Buffer.from("cancelled") } as const;
+  try {
+    await retryCall(() => gateway.executeBatch({ operations: [{ key: transferKey, action }] }));
+    return action.value;
+  } catch (error) {
+    if (getErrorDetail(error)?.reason !== Reason.KEY_EXISTS) throw error;
+  }
+  const { values } = await retryCall(() => gateway.getValues({ keys: [transferKey] }));
+  assert(values[0]?.found, "transferKey has no value after KEY_EXISTS: expected a record");
+  return values[0].value;
 }

@@ -1,5 +1,5 @@
-// Runs transfer.ts through a proxy that cancels the stream of each distinct batch once, after the gateway has answered.
-// Usage: node dist/lost_replies.js GATEWAY_URL
+// Runs an example through a proxy that cancels the stream of each distinct batch once, after the gateway has answered.
+// Usage: node dist/lost_replies.js GATEWAY_URL [transfer|statements]
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { connect, constants, createServer } from "node:http2";
@@ -31,6 +31,6 @@ const proxy = createServer().on("stream", (stream, headers) => {
 await once(proxy.listen(0, "127.0.0.1"), "listening");
 
 process.argv[2] = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
-await import("./transfer.js");
+await import(`./${process.argv[3] ?? "transfer"}.js`);
 assert(cancelledRequests.size > 0, "the proxy cancelled 0 requests: expected at least 1");
 process.exit(0);

@@ -2,7 +2,16 @@
 import assert from "node:assert/strict";
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "@connectrpc/connect";
-import { decodeInt64, encodeInt64, getErrorDetail, int64Size, maxAttemptCount, retryCall } from "./calls.js";
+import {
+  UnknownOutcomeError,
+  cancelTransfer,
+  decodeInt64,
+  encodeInt64,
+  getErrorDetail,
+  int64Size,
+  maxAttemptCount,
+  retryCall,
+} from "./calls.js";
 import { type Gateway, type KeyValue, type OperationSchema, Reason } from "./generated/gateway/gateway_pb.js";
 
 type Operation = MessageInitShape<typeof OperationSchema>;
@@ -23,9 +32,6 @@ export interface Statement {
   entryCount: bigint;
   entries: Entry[];
 }
-
-/** The transfer may be paid, now or later. Every other error of a transfer means that it is never paid. */
-export class UnknownOutcomeError extends Error {}
 
 /** The value of an entry is its amount, its note and the new balance. This returns it without the balance. */
 function encodePosting(amount: bigint, note: string): Uint8Array {
@@ -80,7 +86,7 @@ export class Wallets {
       await retryCall(() => this.gateway.executeBatch({ operations }));
     } catch (error) {
       // An error describes one attempt. Another one may have paid, or may still be in flight.
-      const storedRecord = await this.cancelTransfer(transferKey).catch((cause) => {
+      const storedRecord = await cancelTransfer(this.gateway, transferKey).catch((cause) => {
         throw new UnknownOutcomeError(`transferId=${transferId} may be paid: repeat the call`, { cause });
       });
       if (!record.equals(storedRecord)) throw error;
@@ -187,19 +193,5 @@ export class Wallets {
     const keyPrefix = this.getKey(wallet, "entry/");
     const value = { keyPrefix, value: encodePosting(amount, note), appendResults: [balanceIndex] };
     return { key: this.getKey(wallet, "count"), action: { case: "insertSequencedValue", value } };
-  }
-
-  /** Inserts a cancellation record unless transferKey has a value, and returns its value, which is the final outcome. */
-  private async cancelTransfer(transferKey: Uint8Array): Promise<Uint8Array> {
-    const action = { case: "insertValue", value: Buffer.from("cancelled") } as const;
-    try {
-      await retryCall(() => this.gateway.executeBatch({ operations: [{ key: transferKey, action }] }));
-      return action.value;
-    } catch (error) {
-      if (getErrorDetail(error)?.reason !== Reason.KEY_EXISTS) throw error;
-    }
-    const { values } = await retryCall(() => this.gateway.getValues({ keys: [transferKey] }));
-    assert(values[0]?.found, "transferKey has no value after KEY_EXISTS: expected a record");
-    return values[0].value;
   }
 }

@@ -41,7 +41,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [shared-log](shared-log.md): One Raft log for all groups of a node.
 - [proposal-batching](proposal-batching.md): Several commands in one Raft entry.
 - [eager-followers](eager-followers.md): Appends go at once only to a quorum.
-- [side-workloads](side-workloads.md): Contended keys, large batches and orphaned locks after the new request path.
+- [side-workloads](side-workloads.md): Contended keys, large batches, orphaned locks, bulk deletes and blind writes after the new request path.
 - [read-confirmation](read-confirmation.md): Confirming leadership for reads.
 - [failure-detection](failure-detection.md): Heartbeats between nodes, and idle groups.
 - [catch-up](catch-up.md): A store that returns, and a store that stops.

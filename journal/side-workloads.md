@@ -120,3 +120,44 @@ An idle 32-core machine, alternately, before client-confirmed reads. The host wi
 | 400 ranges, transfers/s | 30,819, 49,494, 51,305 | 30,078, 58,087, 60,512 | |
 | 30,000/s, transfer p99 in ms | 619, 23.8, 20.4 | 291, 20.9, 18.5 | 392, 21.9, 18.0 |
 | The same, read p99 in ms | 198, 8.2, 7.1 | 66, 7.1, 6.2 | 142, 8.3, 6.3 |
+
+## The workloads of the manual
+
+Several rows of [docs/workloads.md](../docs/workloads.md) took [1.15 to 1.49 times](disk-reads.md#other-workloads) the release's wall time, where 1.11 is 90% of its
+speed. The suspects were lazy followers, deferred resolutions, reads that the client confirms, and key filters. We changed none of them. CPU profiles
+explained no gap; the time of each chunk or poll, beside the stores' logs, explained two.
+
+| Workload | Cause | Change |
+| --- | --- | --- |
+| Deletes | A bulk delete has low priority. A store kept pacing for up to 2 s after the load that preceded it, which cost 0.5 s of 3. | Pacing ends once 20 normal requests are overdue at their former rate, after 200 ms at least. Traffic in bursts that are further apart may now meet an unpaced chunk. |
+| | Followers counted the small prewrite of each primary as normal work. On two ranges the job paced itself: 16 transactions took 1,151 ms instead of 210. | That prewrite no longer counts. Priorities in Raft entries would need a feature gate. |
+| Head of a queue after GC | The writes and then the deletes of its rows had the same median key in two intervals, so the range split, and each poll took two requests. | Load of under 128 requests in an interval must last 2 s instead of 1. The median of 1,000 polls is now 185 to 205 us against the release's 216 to 250, in four runs each. |
+| Small transactions without reads | Not found: the servers' CPU time was no higher than the release's. They took two phases in both. | A continuous writer has a quorum confirm the leader, and then commits in one phase. That takes as many round trips, but one entry and one sync less. |
+
+Committing every such transaction in one phase was built first. A confirmation does not show that a range can write, so an occasional writer would lose the
+definite failure of its prewrite, for a gain that matters little to it. That build also let new work into an overloaded store, because no one-phase commit
+had been a first step before. Each of these planted bugs failed its test in 3 of 3 runs: no confirmation, no rejection under overload, and a primary's
+prewrite that counts. The test of the split, which is deterministic, fails without the longer wait.
+
+Wall time over the release's, from alternating runs on 8 reserved vCPUs of a busy machine with a shared disk. Each figure is the ratio of the medians. The
+slowest run is also divided by the release's median.
+
+| Workload | Before, 3 runs | After | Slowest run | Runs |
+| --- | --- | --- | --- | --- |
+| Transactions of 1 key; of 10 | 1.30; 1.12 | 1.03; 0.93 | 1.12; 0.94 | 3 |
+| Writes of 0 B; 400 B; 4 KiB | 1.07; 1.05; 1.13 | 0.83; 0.73; 0.84 | 0.90; 0.78; 0.86 | 3 |
+| Writes of 400 KiB | | 0.97 | 1.19 | 3 |
+| Writes of 4 MiB | 1.07 | 1.00 | 1.18 | 6 |
+| Reads of 0 B; 400 B; 4 KiB | 0.75; 0.82; 1.05 | 0.89; 0.84; 1.05 | 0.91; 0.86; 1.08 | 3 |
+| Reads of 400 KiB | | 0.99 | 1.14 | 3 |
+| Reads of 4 MiB | 1.32 | 1.01 | 1.10 | 6 |
+| 10,000 sequential inserts | | 0.87 | 0.91 | 3 |
+| Deletes | 1.20 | 0.97 | 1.13 | 6 |
+| Bulk load of 400,000 rows | | 1.02 | 1.06 | 3 |
+| Reverse scans of 500,000 rows: one; eight at once; of 10 rows | | 0.92; 1.06; 0.88 | 0.99; 1.17; 2.53 | 5 |
+| Head of a queue after GC, 100,000 deleted | | 0.61 | 0.62 | 3 |
+| The same, a million deleted | | 0.47 | 0.57 | 3, and 2 of the release |
+
+No change concerned large values. Their reads last a quarter of a second, and the profile's difference was a flush and new log segments that followed
+the writes. A small read costs its client 1.4 to 1.5 times the release's CPU time, and the servers 0.75 to 0.94 times. The queue's figure is the mean of 20 polls, 5 ms in all: on 3 shared
+vCPUs it was 1.23 and 1.19 after the change, with single runs of up to 2.9.

@@ -96,3 +96,33 @@ the kernel's run queues. At 30,000 transfers/s on a million wallets, one run of 
 | 7 threads for a store, 2 for meta, one for each client process | 74, 102 | 4 |
 
 None was kept. The last row is why a busy benchmark process now has two threads.
+
+## The longest run
+The same machine, with default settings and the retention of 10 minutes: 810 s at 40,000 transfers/s without cgo, from freshly loaded wallets. A continuous run of
+20 minutes was not made. The host took 5% of the CPU time, and up to 49% in the ten slowest seconds, so the latencies are worse than on a quiet host.
+
+The rate held and no call failed, but the p99 was 1,480 ms for transfers and 159 ms for reads, and 473 seconds were above 100 ms. CPU was 453 and 151 µs, and a
+store had 10.7 GB of tables and as much resident memory. No version was collected, because the report's snapshot held the safe point for the first 10 minutes.
+
+| Interval of 90 s | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| Median of each second's transfer p99, ms | 82 | 457 | 105 | 100 | 124 | 81 | 72 | 183 | 185 |
+| The same for reads | 61 | 169 | 80 | 74 | 81 | 55 | 44 | 70 | 88 |
+| Table bytes for a transfer on one replica | 370 | 992 | 1,796 | 1,567 | 1,810 | 1,930 | 2,018 | 2,195 | 2,442 |
+
+The log added about 1,080 bytes throughout, so the end is at 3.5 KB. A sync took 5.4 ms on average. At the end, compactions were 26% of a store's CPU, the
+transport 14% and scans 9%. Restarts on that data followed, in this order:
+
+| Build | Transfers/s offered | Seconds, after the warm-up | Transfer, read | Failed calls |
+| --- | --: | --- | --- | --: |
+| With cgo | 40,000 | 80, after 5 | 10 s, 10 s | **1,020,800** |
+| Without cgo | 15,000 | 20, after 15 | 61, 12 | 0 |
+| With cgo | 10,000 | 20, after 15 | 20, 8.1 | 0 |
+| Without cgo | 5,000 | 20, after 15 | 9.8, 4.3 | 0 |
+
+A last run checked all ledgers and the sum of the balances, and found no violation.
+
+**A restart of all nodes at the full rate still fails calls on this much data.** The stores were working off their backlog after 50 s, when the host took CPU time and
+elections followed. In the profile after that, cold point reads were 41% of a store and calls to C 9%, but the read-ahead only 0.8%, against 18% at 15,000
+transfers/s. Its goroutines probably wait in the run queue behind the requests, so the cache fills most slowly under overload. That run was not repeated without
+cgo, so the share of the build is unknown.

@@ -167,3 +167,4 @@ A model-run review that wrote none of these changes compared each test with its 
 | `TestPathFlagsRefuseNonLocalPaths` | As strict, except for the three spellings that now name a bucket. |
 | `TestRotationOfTheAuthorityFailsNoCall`, `TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed`, the payment recipe tests | Stricter. The recipe's ledger check reads only the listed wallets, where it scanned all, but it asserted only on those before too. |
 | `TestFaultsAtThePeakDelayNoCall`, `TestRollingRestartAtThePeakDelaysNoCall` | **Weaker** in their load, 80% of the peak instead of 100%. An error fails them, but a delay is an expected failure. |
+| `TestFaultsAtThePeakDelayNoCall` at 100% of the peak | `TestFaultsAtFullCapacityDelayNoCall` | Unchanged apart from its name, so the tests at 80% are additions. |

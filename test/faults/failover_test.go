@@ -106,6 +106,29 @@ func checkFailover(longestGap time.Duration, result *workload.Result) error {
 	return nil
 }
 
+// TestFaultsAtFullCapacityDelayNoCall offers the rate of a closed loop, which leaves no capacity for a backlog.
+func TestFaultsAtFullCapacityDelayNoCall(t *testing.T) {
+	testtier.RequireIntegration(t)
+	for name, signal := range map[string]syscall.Signal{"failure": syscall.SIGKILL, "restart": syscall.SIGTERM} {
+		t.Run(name, func(t *testing.T) {
+			const leadDuration = 3 * time.Second
+			c := startMeasuredCluster(t, clusterConfig{})
+			database, config := c.newClient(), newMeasuredMix(5*leadDuration)
+			config.Rate = c.measurePeak(database)
+			config.Concurrency = max(peakClientCount, int(config.Rate/5)) // Fewer callers in flight may not reach that rate.
+			leader := c.findBusiestLeader(roleStore)
+			mix := c.startWalletMix(database, config)
+			time.Sleep(leadDuration)
+			if leader.stopProcess(signal); signal == syscall.SIGTERM {
+				leader.startProcess()
+			}
+			result := mix.awaitResult()
+			t.Logf("rate=%.0f %s", config.Rate, formatResult(result))
+			knownbug.TolerateMissedTarget(t, "a fault at the peak delays or fails calls", checkFailover(0, result))
+		})
+	}
+}
+
 // TestFaultsAtThePeakDelayNoCall offers peakShare. With the loss of a zone, it is that share of what the other zones carry.
 func TestFaultsAtThePeakDelayNoCall(t *testing.T) {
 	testtier.RequireIntegration(t)

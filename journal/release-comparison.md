@@ -16,3 +16,33 @@ Each cell has the three runs in order. Steal is the CPU time that the host withh
 | | New | 63,112, 63,422, 63,560 | 123, 127, 127 | 24, 24, 23 | 327, 325, 328 | 104, 103, 105 | 4, 2, 0 | 1.20 (1.7) |
 
 No target is met, and a single client is slower than in the release. The release's runs had more steal, which favors the new version.
+
+## 30,000 transfers/s
+An open loop from 8 clients, on 3 stores and a million wallets. The host withheld 6 to 27% of the CPU time, and the latency follows that share in both versions. So these runs
+neither show nor refute the target, a p99 of 12 ms for transfers and 4 ms for reads. None had an error. The interactive API and a single payee were not measured.
+
+| Version | Transfers/s | Transfer p99, ms | Read p99, ms | Server CPU, us | Client CPU, us | vCPUs' wait for the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Release | 30,647, 30,291, 29,548 | 321, 555, 746 | 100, 171, 193 | 478, 419, 388 | 165, 148, 146 | 93, 210, 250 |
+| New | 29,462, 29,683, 30,002 | 1,629, 378, 43 | 471, 140, 18 | 362, 376, 511 | 174, 179, 221 | 272, 191, 60 |
+
+## The CPU time of a single client
+Three stores and one client on 8 cores of a busy machine: 500,000 wallets, 4,096 callers, 4 s of warm-up and 6 s, with the client under `perf record`.
+
+| Version | Transfers/s | Server CPU, us | Client CPU, us |
+| --- | --- | --- | --- |
+| Release | 31,540, 33,019, 32,346 | 169, 163, 169 | 54, 52, 54 |
+| `32609ad` | 26,208, 30,823, 27,984 | 161, 166, 177 | 57, 58, 63 |
+| `c760670` | 31,997, 29,671, 24,933 | 151, 159, 173 | 69, 74, 79 |
+| The same with `--slow-call-threshold 1m` | 30,946, 30,094 | 160, 159 | 70, 72 |
+| The client of `32609ad` with the servers of `c760670` | 33,625, 31,868 | 156, 156 | 58, 60 |
+
+The profiles spread the growth since `32609ad` over four overlapping parts, none of which was removed to confirm it:
+- 4 us in package `batch` and its callees, probably because batches with a hot payee now take the client's fast path.
+- 4 us in `startCall` and `finishCall`: clock reads, and the shared atomics of `Limiter.FinishCall` and `LoadMeter.RecordCall`.
+- 3 us for the client's confirmation of its reads ([pacing](pacing.md#busy-clients-confirm-their-reads)).
+- 2 to 3 us in the slow-call hooks. A higher threshold saves little.
+
+On 3 stores that work saves no measurable server CPU time.
+
+The manual used to give 64,514, 79,966 and 78,633 transfers/s for one client on 32 cores, at `d0aa8ed`.

@@ -168,3 +168,4 @@ A model-run review that wrote none of these changes compared each test with its 
 | `TestRotationOfTheAuthorityFailsNoCall`, `TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed`, the payment recipe tests | Stricter. The recipe's ledger check reads only the listed wallets, where it scanned all, but it asserted only on those before too. |
 | `TestFaultsAtThePeakDelayNoCall`, `TestRollingRestartAtThePeakDelaysNoCall` | **Weaker** in their load, 80% of the peak instead of 100%. An error fails them, but a delay is an expected failure. |
 | `TestFaultsAtThePeakDelayNoCall` at 100% of the peak | `TestFaultsAtFullCapacityDelayNoCall` | Unchanged apart from its name, so the tests at 80% are additions. |
+| `TestMisdirectedRequestsAreAnsweredWithRoutes` | The same, without leader transfers | The leader changed after the split in 5 of 3,600 runs. With transfers blocked, none of 9,600 failed. The assertions are the same. |

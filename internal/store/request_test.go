@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -72,7 +73,11 @@ func TestBadRequestsAreRefusedWithoutEffect(t *testing.T) {
 
 func TestMisdirectedRequestsAreAnsweredWithRoutes(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-		s.SplitRanges("m")
+		// After the split, balancing could make the follower the leader.
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodTransferLeader}
+		})
+		s.Require(s.SplitRange(s.Context, []byte("m")))
 		leader, ts := s.FindLeader("a"), s.GetTimestamp()
 		follower := scenario.ExcludeNodes(s.ListStores(), leader)[0]
 		// A store that does not lead the primary must never answer that the transaction is absent.

@@ -73,3 +73,12 @@ of the alternating runs do not settle the first question. No run had a violation
 - With a store 60 ms late, the p99 of a second rose from about 78 to 380 ms, and was 85 to 150 ms from the fifth second on.
 - After a power loss on all nodes, every acknowledged transfer was there. The backlog then overloaded the cold stores until they missed pings, and the
   full rate returned 12 s after their start.
+
+## 60 stores
+
+With 12 stores, a client or store has few peers, and many frames share a packet. Only the full size shows what a transfer costs when each
+connection carries a twenty-fifth of that traffic, and when one of 60 hosts is always slow:
+
+1. At 80,000 and 160,000 transfers/s and at saturation, how much of the machines' time goes to computing, sending, the disk and waiting?
+2. Which phase of a transfer, and which machines, make the slowest 1%?
+3. Do failovers take under 2 s with 8,000 ranges, and does every acknowledged transfer survive a power loss on all nodes?

@@ -1,0 +1,199 @@
+# Earlier figures
+
+These tables stood in the manual at `801dc0e`. Most were measured on earlier builds, and no other entry has their runs. The manual has since replaced or
+shortened them. "The present client" and "the current code" mean the build of that time.
+
+## Failover and overload
+
+Real processes on loopback, with the wallet mix and 200,000 wallets. Unless stated, nodes and client had 7 vCPUs of an AMD EPYC virtual
+machine whose host has other tenants, so the peak of one setup varied by up to a half. Each figure has three runs.
+[journal/overload.md](overload.md) has the details.
+
+```sh
+measure() { taskset -c "$1" go test ./test/faults -v -timeout 0 -measure -wallet-count 200000 -server-cpus "${@:2}"; }
+measure 5-7 0-4 -run OP5 -store-count 3 -skew merchant    # Or -skew uniform, or -api interactive.
+measure 5-6 0-4 -run FailoverServes -skew merchant -load-share 0.75
+measure 24-31 0-23 -run HotKeyLeader -store-count 3 -max-procs 8 -memory-limit 8589934592 -rate 20000
+measure 24-31 0-23 -run LatencyRecovers -max-procs 5 -memory-limit 8589934592 -skew merchant -rate 21000 -wallet-count 2000000
+measure 6-7 0-5 -run LowPriorityDelete -store-count 3 -skew merchant -rate 2000
+measure 6 0-5 -run Orphan -store-count 3 -rate 2000
+```
+
+**Overload.** An open loop offers a multiple of the closed-loop peak to 3 stores. The nodes had 6 vCPUs and the clients 10. The table gives the commits as a share
+of the peak, one figure for each run. The last run is of the present client, whose peak the host had lowered.
+
+| Load | One client process | 16 client processes |
+| --- | --- | --- |
+| 1.5 times the peak | 95, 106, 94, 93% | 97, 98, 98, 120% |
+| 3 times | 94, 103, 97, 120% | 113, 92, 102, 93% |
+| 10 times | **76**, 109, 97, 94% | **22, 27, 39**, 135% |
+
+At ten times, the load generators saturate the clients' CPUs. With 8 processes on fewer vCPUs, the present client kept **17, 39 and 71%**.
+[journal/backlogs.md](backlogs.md#results) has the details, and the discarded runs.
+
+`TestOP5OverloadKeepsThroughputAndRecovers` offers three times the peak for 15 s, with a 1 s timeout, and then half of it. Its target is 85% of the peak, and
+from the sixth second after the surge no error and at most twice the earlier p99. With 4 + 4 vCPUs it kept 97, 95 and 92%, but one run then
+had **2.7 times** its earlier p99. Without any surge, the p99 of a second also varies by a factor of 2 with the cycle of compactions. The
+interactive API saturates the clients' CPUs, and has not been measured with the present admission control.
+
+**Low priority.** Beside 8 workers that each delete 4,000 keys of one range in a transaction, the p99 of 2,000 transfers/s was 1.0, 1.2 and 1.4 times its earlier
+6 to 7 ms, and the job deleted 2,900 to 3,400 keys/s. The nodes had 6 vCPUs and the clients 2. The target is 1.5 times.
+
+**Failover.** The slowest transfer after SIGKILL, with 6 stores in 3 zones on 5 + 3 vCPUs, under merchant skew at 80% of the peak. For a zone, that is 80% of
+what the other two carry. No call failed (`TestFaultsAtThePeakDelayNoCall`).
+
+| Killed | Slowest transfer (target 2 s) |
+| --- | --- |
+| The store that leads the most ranges | 1.46, 1.06, 0.75 s |
+| The oracle leader | 0.91, 1.10, **2.11** s |
+| The zone of the oracle leader | 0.89, 0.68, 0.73 s |
+
+A rolling restart of 5 stores and 3 meta nodes at half of the peak failed no call, and the slowest transfer took 0.30, 0.24 and 0.15 s. At 80%, it took
+**1.2 and 2.5 s** (target 0.8 s), and in an earlier run calls failed.
+
+The remaining figures are of an earlier version, which noticed a killed process only by its silence.
+The next table gives the longest time without a commit on any range or on the two hottest keys, on 5 stores under merchant skew at 75%
+of the peak (12,600 to 17,800 transfers/s). No run had an error. The backlog takes time to drain at this load, so single transfers take longer.
+
+| Fault | Store | Oracle leader |
+| --- | --- | --- |
+| SIGKILL | 0.91, 1.14, 1.30 s | 0.78, 0.85, 1.05 s |
+| SIGSTOP | 1.01, 1.26, 1.68 s | 0.85, 0.93, 1.02 s |
+| Cut off | 1.04, 1.39, 1.68 s | 0.94, 1.03, 1.35 s |
+
+| Test | Result |
+| --- | --- |
+| SIGKILL of the leader of one payee at 20,000 transfers/s, on 24 + 8 vCPUs | No commit for 1.11, 0.77 and 0.84 s; slowest transfer 1.2 s. No error, nothing lost or paid twice. |
+| SIGKILL of one of 5 stores at 21,000 transfers/s on 24 + 8 vCPUs, 70% of the rate that 3 stores hold within the latency bounds, with a repair delay of 5 s | The replicas are rebuilt 7 s after the kill. The median of each second's transfer p99 in seconds 11 to 25 was 19, 12 and 13 ms, against 19, 13 and 13 ms before. Single seconds reached 31 ms. |
+| The same at 4,500 transfers/s on 5 + 3 vCPUs with 3 million wallets, where [copies yield](../docs/replication.md#moving-a-replica) | The replicas are rebuilt 10.5, 13.0 and 10.0 s after the kill. The worst second of the rebuild has a p99 of 135, 208 and 97 ms, against medians of 103, 123 and 50 ms before. |
+| 1% of coordinators crash, 2,000 transfers/s, both skews | Read p99 3.3 to 5.1 ms, which is 1.0 to 1.2 times that without crashes. Slowest read 16 ms. |
+| 1% of coordinators crash, closed loop | 96, 92 and 96% of the throughput without crashes. |
+| 10,000 transactions abandoned within half a second | No lock is left 0.71 to 0.76 s after the last one. |
+
+From single runs of an earlier version, on 5 stores and 9 CPUs:
+
+| Test | Result |
+| --- | --- |
+| A store returns after 8 s, at 7,500 transfers/s with the client on the same 4 vCPUs | The worst second after its return has a transfer p99 of 215 to 315 ms after SIGKILL, and 276 to 451 ms after SIGSTOP. |
+| 6 splits and 29 leader transfers a second under locks | Nothing lost, no error. |
+
+## The storage engine
+
+`CGO_ENABLED=0 go test -run '^$' -bench . ./internal/mvcc`: one million wallets with two versions of the balance and two
+ledger entries each, all in the block cache. Two runs on a 32-vCPU AMD EPYC virtual machine with a load average near 30.
+Flushes and compactions run on other cores and are not included.
+
+| Operation | Time |
+| --- | --- |
+| Point read from the version cache | 1.0-1.1 µs |
+| Point read from Pebble; of an absent key | 14-16 µs; 8-11 µs |
+| Key of an ascending 1,000-key read, cached; not cached | 0.4-0.5 µs; 1.5-1.9 µs |
+| Scan of 11 rows | 20-21 µs |
+| Row of a long scan, forward; reverse | 0.43-0.45 µs; 0.55 µs |
+| Prewrite and commit of 4 keys, evaluated and applied; applied only | 19-20 µs; 14 µs |
+| Key of a 500,000-key transaction, with a checkpoint | 2.7 µs |
+| Collected version | 1.4 µs |
+
+One range applies its log on one thread, which limits it to about 70,000 four-key transactions per second here.
+
+## A restart of all nodes
+
+| Item | Limit |
+| --- | --- |
+| A restart of all nodes | Needs spare CPU time for meta. 201 stores and 3 members on 6 cores served after 8.0 to 8.5 s, in three runs. On 4 cores, of which they use 3.1 when idle, one run took 38 s. |
+
+## Gateway and TiKV front end
+
+```sh
+SERVER_CPUS=0-11 CLIENT_CPUS=12-31 scripts/bench-front-ends.sh bin/perkv -warmup 700ms -duration 2s -runs native:4096:2,grpc-go:4096:4
+```
+
+Closed loops of interactive transfers without other reads, at commit `0fb6364` without cgo. The cluster and the front end have 12 vCPUs and
+the callers 20, or all share 32. The Go client's rows are thousands of transfers/s in 3 runs, each the better of 1 and 2 instances.
+The other rows are percentages of them, with the library's instances in parentheses. **The target is 50.** The second run on 12 + 20 and all
+shared ones are † runs. The Go client peaks with 4,096 callers.
+
+Small transfers have 64 B ledger entries. Large ones update 100 balances (`-key-count 100 -entry-size 0`, 8 callers), or have 16 KiB
+entries (`-entry-size 16384`, 256 callers).
+
+| Caller | Small, 256 callers | 1,024 | 4,096 | 100 keys | 16 KiB |
+| --- | --- | --- | --- | --- | --- |
+| **12 + 20 vCPUs:** Go client | 31.1, 27.5, 31.8 | 70.2, 48.2, 65.8 | 88.0, 66.8, 77.5 | 1.24, 1.17, 1.14 | 11.5, 9.7, 9.4 |
+| gRPC, grpc-go (4) | 63, 62, 63 | 53, 58, 56 | 56, 57, 60 | 88, 82, 86 | 70, 83, 82 |
+| gRPC, connect-go (8) | 49.8, 46, 47 | 36, 37, 36 | 33, 35, 37 | 80, 78, 82 | 68, 75, 72 |
+| JSON, HTTP/1.1 | 51, 49.9, 47 | 34, 39, 36 | 30, 35, 34 | 72, 73, 76 | 68, 79, 73 |
+| JSON, `ExecuteCalls` (2) | 53, 51, 51 | 51, 51, 49.6 | 44, 48, 49 | 71, 72, 75 | 57, 67, 61 |
+| TiKV, client-go (4) | 57, 51, 56 | 46, 54, 48 | 53, 49.5, 62 | 70, 67, 74 | 71, 83, 81 |
+| TiKV, client-go (1) | 49, 57, 57 | 27, 20, 27 | 14, 16, 15 | 68, 67, 70 | 60, 81, 85 |
+| **32 shared vCPUs:** Go client | 29.3, 36.3, 34.0 | 64.4, 73.5, 73.4 | 96.6, 96.2, 101.0 | 1.28, 1.24, 1.29 | 10.8, 11.0, 11.1 |
+| gRPC, grpc-go (4) | 64, 74, 77 | 61, 62, 62 | 56, 57, 54 | 81, 85, 86 | 86, 79, 80 |
+| gRPC, connect-go (8) | 51, 53, 52 | 39, 35, 36 | 30, 31, 32 | 85, 84, 85 | 86, 81, 79 |
+| JSON, HTTP/1.1 | 49.9, 54, 52 | 37, 35, 36 | 29, 30, 28 | 74, 76, 78 | 89, 79, 80 |
+| JSON, `ExecuteCalls` (2) | 45, 57, 56 | 53, 56, 56 | 49, 53, 51 | 75, 75, 76 | 69, 62, 64 |
+| TiKV, client-go (4) | 47, 51, 49.6 | 43, 43, 40 | 34, 35, 32 | 68, 66, 70 | 87, 82, 81 |
+| TiKV, client-go (1) | 41, 35, 54 | 24, 21, 14 | 12, 13, 10 | 69, 67, 70 | 67, 64, 64 |
+
+Large transfers meet the target everywhere, and small ones do in every run with grpc-go. At their peak:
+- connect-go and JSON miss it. They use the server of `net/http`, which takes 210 to 265 µs of CPU for a transfer, against 100 to 130 on
+  grpc-go's. [`ExecuteCalls`](../docs/gateway.md#many-calls-in-one-request) brings JSON to about the target.
+- Four instances of client-go meet it in two of three runs on their own CPUs. They miss it on shared ones, where client-go takes about 200 µs,
+  most of what the Go client and the nodes need together. One instance stops below 20,000 transfers/s.
+
+The journals of the [gateway](gateway.md) and the [TiKV front end](tikv-front-end.md) have the designs that were tried.
+
+## Other workloads
+
+The cost of workloads other than the wallet mix, measured through the Go client against real processes. Every answer is
+checked.
+
+```sh
+go test ./test/benchmarks -timeout 0 -benchtime 1x -bench 'ValueSize|TransactionSize|Sequential|Spread|Scan|Queue|Versions|LoadRows|Deletes'
+go test ./test/benchmarks -timeout 0 -benchtime 1x -bench BulkLoad -wallet-count 40000000
+go test ./test/benchmarks -timeout 0 -benchtime 1x -bench LargeData -data-size-mib 20480 -store-max-procs 4 -load-duration 60s
+```
+
+The cluster has one meta member and three stores, each with `--max-procs 2` and 4 GiB. The figures are from single runs
+of commit `e9f864c` without cgo, on 14 vCPUs of an AMD EPYC virtual machine whose other vCPUs ran other jobs. Server CPU is the
+sum over all nodes, and client CPU includes generating and checking the rows.
+[The journal](side-workloads.md#the-workloads-of-the-manual) compares the current code with the previous release.
+
+### Writes
+
+| Workload | Size | Server CPU | Client CPU | Wall time |
+| --- | --- | --- | --- | --- |
+| One value, 16 clients | 0 B; 400 B; 4 KiB | 590; 590; 570 µs | 190; 190; 180 µs | 180; 170; 180 µs |
+| | 40 KiB; 400 KiB; 4 MiB | 1.0; 13; 91 ms | 0.4; 2.6; 23 ms | 0.3; 3.8; 24 ms |
+| Key of a transaction, 1 client | 1; 10; 500 keys | 4,700; 410; 21 µs | 950; 59; 3.1 µs | 2,800; 260; 13 µs |
+| | 5,000; 50,000; 500,000 keys | 13; 18; 24 µs | 1.6; 1.6; 1.4 µs | 5.8; 5.9; 7.6 µs |
+| Sequential insert, 64 clients | 10,000; 100,000 rows | 190; 220 µs | 87; 88 µs | 56; 62 µs |
+| Transaction of 50 keys, 16 clients | 1; 5; 50 ranges | 1.7; 2.3; 4.0 ms | 0.4; 0.5; 0.8 ms | 0.6; 0.7; 1.1 ms |
+| Row of a bulk load, 22 bytes | 4; 40 million rows | 13; 12 µs | 1.3; 1.2 µs | 2.7; 2.2 µs |
+| Restart of all stores after that load | 4; 40 million rows | 6.5; 7.8 s (one store) | | 3.7; 4.7 s |
+
+To load quickly, call `SplitRanges` first, and fill the ranges in parallel with [`LoadRows`](../docs/client.md#bulk-loading). The
+table's bulk load uses transactions of a few thousand ascending keys.
+
+### Reads
+
+| Workload | Size | Server CPU | Client CPU | Wall time |
+| --- | --- | --- | --- | --- |
+| One value, 16 clients | 0 B; 400 B; 4 KiB | 38; 53; 58 µs | 26; 31; 32 µs | 25; 30; 33 µs |
+| | 40 KiB; 400 KiB; 4 MiB | 0.16; 1.7; 35 ms | 0.09; 0.6; 7.4 ms | 0.06; 0.4; 19 ms |
+| Row of a full scan, 8 ranges at once | 0.5; 5 million rows | 0.29; 0.27 µs | 0.35; 0.15 µs | 0.09; 0.11 µs |
+| The same in reverse | 0.5; 5 million rows | 0.32; 0.38 µs | 0.36; 0.19 µs | 0.10; 0.12 µs |
+| Row of a single full scan | 0.5; 5 million rows | 0.37; 0.31 µs | 0.33; 0.18 µs | 0.36; 0.30 µs |
+| Reverse scan of 10 rows | 0.5; 5 million rows | 100; 120 µs | 65; 73 µs | 33; 40 µs |
+| Head of a queue, deleted keys retained, mean of the first 20 polls | 0.1; 1 million deleted | 1.0; 1.0 ms | 0.2; 0.2 ms | 0.9; 0.5 ms |
+| The same after garbage collection | 0.1; 1 million deleted | 1.5; 2.0 ms | 0.2; 0.2 ms | 0.4; 0.4 ms |
+| Oldest version of a key | 1,000; 10,000 versions | 57; 58 µs | 30; 30 µs | 33; 35 µs |
+
+- A full scan returns 2.6 to 3.7 million rows per second of server CPU. One `ScanRange` reads one range at a time; scan
+  several spans of one snapshot concurrently to use more cores.
+- Long scans use at most half of a store's processors, and a sixteenth while the store commits. Beside 20,000 transfers/s on
+  32 vCPUs (`-store-max-procs 8 -transfer-rate 20000`), eight scans read 1.6 to 4.6 million rows/s. They changed the transfer p99 by
+  -33, +4, +6, +8, +9 and +12% on a quiet host, and by +6, +27 and +30% on a contended one. The goal is a rise below 20%.
+  With the benchmark's defaults (2 processors, 1,000 transfers/s) on the shared machine, the changes were -18, -37 and +129%.
+- Scans [skip the deleted rows](../docs/storage.md#empty-spans) at the head of a queue. The first one after a restart or a change of leader steps over
+  them, at about 0.3 µs a row. The queue's rows are from a later run, on 3 shared vCPUs of an Intel Xeon.
+- In the storage engine, nine reads of one key take 0.09-0.11 ms at 100,000 versions and 0.10-0.12 ms at a million
+  (`go test ./internal/mvcc -run '^$' -bench ManyVersions`).

@@ -69,7 +69,7 @@ groups:
           description: "`perkv status` gives the remedy for each."
 
       - alert: PerkvNodeSlow
-        expr: max by (job, address) (perkv_meta_slow_node_excess_seconds) > 0
+        expr: max by (job, address) (perkv_meta_slow_node_excess_seconds{cause!="jitter"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -13,6 +13,9 @@ const (
 	minRoundTripExcess  = 5 * time.Millisecond
 	minSchedulingExcess = 8 * time.Millisecond
 	minSyncExcess       = 15 * time.Millisecond
+	// A link's jitter includes that of both ends, so jitterFactor finds a node with twice the jitter of a typical one.
+	jitterFactor    = 1.5
+	minJitterExcess = time.Millisecond
 	// maxBaseline exceeds the round trip between any two zones.
 	maxBaseline = 400 * time.Millisecond
 
@@ -27,6 +30,10 @@ const (
 	busyUsageFactor        = 1.25
 	busyRoundTripAllowance = 20 * time.Millisecond
 	busySchedulingFactor   = 4
+	// Load explains any jitter from busyUtilization on. A slow host also raises the usage, so below that it explains jitter only from
+	// jitterUsageFactor times the median usage, and up to busyJitterAllowance.
+	jitterUsageFactor   = 2
+	busyJitterAllowance = 5 * time.Millisecond
 )
 
 // Cause names the measurement in which a node is an outlier.
@@ -38,6 +45,7 @@ const (
 	CauseCPU     Cause = "cpu"
 	CauseDisk    Cause = "disk"
 	CauseClients Cause = "clients" // Most requests of clients reach the store through another one.
+	CauseJitter  Cause = "jitter"  // The usual round trip is normal, but many are late, as on a host that takes the CPUs in bursts.
 )
 
 // Node holds what a node has measured of itself. A latency of 0 is unknown.
@@ -64,6 +72,7 @@ type Link struct {
 	Observer, Subject Endpoint
 	RoundTrip         time.Duration
 	Floor             time.Duration // The lowest RoundTrip of the last hours.
+	Jitter            time.Duration // See Sampler.GetJitter.
 }
 
 // Measurements describes the running nodes of one role at one instant.
@@ -84,13 +93,17 @@ func FindOutliers(measurements Measurements) map[kv.NodeID]Outlier {
 	typicalScheduling := findMedian(nodes, func(node Node) time.Duration { return node.SchedulingLatency })
 	typicalSync := findMedian(nodes, func(node Node) time.Duration { return node.SyncLatency })
 	typicalUsage := findMedian(nodes, func(node Node) float64 { return node.CPUUsage })
-	roundTripExcesses, outliers := findRoundTripExcesses(measurements.Links), map[kv.NodeID]Outlier{}
+	roundTripExcesses, jitterExcesses := findRoundTripExcesses(measurements.Links), findJitterExcesses(measurements.Links)
+	outliers := map[kv.NodeID]Outlier{}
 	for _, node := range nodes {
-		isBusy := node.CPUCount > 0 && node.CPUUsage >= busyUtilization*float64(node.CPUCount) ||
-			node.CPUUsage >= max(minBusyCPUUsage, busyUsageFactor*typicalUsage)
-		var allowance time.Duration
+		isSaturated := node.CPUCount > 0 && node.CPUUsage >= busyUtilization*float64(node.CPUCount)
+		isBusy := isSaturated || node.CPUUsage >= max(minBusyCPUUsage, busyUsageFactor*typicalUsage)
+		var allowance, jitterAllowance time.Duration
 		if isBusy {
 			allowance = busyRoundTripAllowance + busySchedulingFactor*node.SchedulingLatency
+		}
+		if isBusy && node.CPUUsage >= jitterUsageFactor*typicalUsage {
+			jitterAllowance = busyJitterAllowance
 		}
 		// A wait for a CPU also lengthens syncs and round trips, so it is tested first.
 		switch {
@@ -103,6 +116,8 @@ func FindOutliers(measurements Measurements) map[kv.NodeID]Outlier {
 		case node.ForwardedRate >= max(node.DirectRate, minForwardedRate):
 			roundTrip := findMedian(measurements.Links, func(link Link) time.Duration { return link.RoundTrip })
 			outliers[node.ID] = Outlier{CauseClients, max(roundTrip, time.Microsecond)}
+		case !isSaturated && jitterExcesses[node.ID] > jitterAllowance:
+			outliers[node.ID] = Outlier{CauseJitter, jitterExcesses[node.ID]}
 		}
 	}
 	return outliers
@@ -123,14 +138,30 @@ func findMedian[Item any, T time.Duration | float64](items []Item, getValue func
 	return values[len(values)/2]
 }
 
-// findRoundTripExcesses returns, for each subject that most of its observers and at least two find late, the excess
-// on which that majority agrees.
-//
-// An observer compares each of its links with its other links, after subtracting the baselines of their zones. With
-// stores A, B and a slow C, both A and B find C late. C finds both of its links equally late, and so accuses nobody.
+// findRoundTripExcesses compares the round trips after subtracting the baselines of their zones.
 func findRoundTripExcesses(links []Link) map[kv.NodeID]time.Duration {
 	baselines := computeBaselines(links)
-	getDelay := func(link Link) time.Duration { return max(link.RoundTrip-baselines[getZonePair(link)], 0) }
+	return findExcesses(links, func(link Link) time.Duration { return max(link.RoundTrip-baselines[getZonePair(link)], 0) },
+		func(link Link, typical time.Duration) time.Duration {
+			return outlierFactor*typical + max(minRoundTripExcess, baselines[getZonePair(link)]/2)
+		})
+}
+
+// findJitterExcesses tolerates more jitter on a long link, which a distant zone has.
+func findJitterExcesses(links []Link) map[kv.NodeID]time.Duration {
+	getJitter := func(link Link) time.Duration { return link.Jitter }
+	return findExcesses(links, getJitter, func(link Link, typical time.Duration) time.Duration {
+		return time.Duration(jitterFactor*float64(typical)) + max(minJitterExcess, link.Floor/4)
+	})
+}
+
+// findExcesses returns, for each subject that most of its observers and at least two find late, the excess on which that
+// majority agrees. A link is late if its delay exceeds getLimit of the delay that is typical for its observer.
+//
+// With stores A, B and a slow C, both A and B find C late. C finds both of its links equally late, and so accuses nobody.
+func findExcesses(
+	links []Link, getDelay func(Link) time.Duration, getLimit func(link Link, typical time.Duration) time.Duration,
+) map[kv.NodeID]time.Duration {
 	observerDelays := map[kv.NodeID][]time.Duration{}
 	for _, link := range links {
 		observerDelays[link.Observer.ID] = append(observerDelays[link.Observer.ID], getDelay(link))
@@ -147,7 +178,7 @@ func findRoundTripExcesses(links []Link) map[kv.NodeID]time.Duration {
 		// For a link that is above it, typical is the lower median of the observer's other links.
 		delay, typical := getDelay(link), delays[(len(delays)-2)/2]
 		var excess time.Duration
-		if delay > outlierFactor*typical+max(minRoundTripExcess, baselines[getZonePair(link)]/2) {
+		if delay > getLimit(link, typical) {
 			excess = delay - typical
 		}
 		votes[link.Subject.ID] = append(votes[link.Subject.ID], excess)

@@ -22,6 +22,7 @@ func AddRoundTrip(report *pb.HealthReport, peerID kv.NodeID, sampler *Sampler, n
 	if latency := sampler.GetLatency(now); latency > 0 {
 		report.RoundTrips = append(report.RoundTrips, &pb.PeerRoundTrip{
 			NodeId: peerID, LatencyUs: EncodeDuration(latency), FloorUs: EncodeDuration(sampler.GetFloor()),
+			JitterUs: EncodeDuration(sampler.GetJitter(now)),
 		})
 	}
 }
@@ -39,5 +40,6 @@ func DecodeNode(nodeID kv.NodeID, report *pb.HealthReport) Node {
 func DecodeLink(observer, subject Endpoint, roundTrip *pb.PeerRoundTrip) Link {
 	return Link{
 		Observer: observer, Subject: subject, RoundTrip: decodeDuration(roundTrip.LatencyUs), Floor: decodeDuration(roundTrip.FloorUs),
+		Jitter: decodeDuration(roundTrip.JitterUs),
 	}
 }

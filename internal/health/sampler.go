@@ -10,6 +10,8 @@ const (
 	// The tail estimate covers the last tailBlockCount blocks of blockSampleCount samples.
 	blockSampleCount = 25
 	tailBlockCount   = 6
+	// The jitter omits the worst blocks, because one incident of a few seconds can span that many.
+	omittedBlockCount = 2
 	// maxSampleGap without a sample discards the estimate.
 	maxSampleGap = 5 * time.Second
 	// The floor is the lowest estimate of the current and the previous floorPeriod.
@@ -33,6 +35,7 @@ type sampleWindow struct {
 	recent         [recentSampleCount]time.Duration
 	block          [blockSampleCount]time.Duration
 	blockTails     [tailBlockCount]time.Duration // The mean of each block minus its 75th percentile, or 0.
+	blockJitters   [tailBlockCount]time.Duration // The mean excess of each block's samples over their median.
 	latency        time.Duration
 }
 
@@ -45,11 +48,11 @@ func (s *Sampler) AddSample(sample time.Duration, now time.Time) {
 	w.recent[w.sampleCount%recentSampleCount], w.block[w.sampleCount%blockSampleCount] = sample, sample
 	w.lastSampleTime, w.sampleCount = now, w.sampleCount+1
 	if w.sampleCount%blockSampleCount == 0 {
-		var sum time.Duration
-		for _, blockSample := range w.block {
-			sum += blockSample
-		}
-		w.blockTails[w.sampleCount/blockSampleCount%tailBlockCount] = max(sum/blockSampleCount-findUpperQuartile(w.block[:]), 0)
+		index := w.sampleCount / blockSampleCount % tailBlockCount
+		upperQuartile := findUpperQuartile(w.block[:])
+		w.blockTails[index] = max(sumDurations(w.block[:])/blockSampleCount-upperQuartile, 0)
+		upperHalf := w.block[blockSampleCount/2:]
+		w.blockJitters[index] = (sumDurations(upperHalf) - upperHalf[0]*time.Duration(len(upperHalf))) / blockSampleCount
 	}
 	if w.sampleCount < recentSampleCount {
 		return
@@ -71,6 +74,18 @@ func (s *Sampler) GetLatency(now time.Time) time.Duration {
 	return s.window.latency
 }
 
+// GetJitter returns the mean time by which the samples of the last tailBlockCount blocks exceed their median, without the worst
+// blocks. Stalls of 50 ms during a tenth of the time yield about 2 ms, and change GetLatency little.
+func (s *Sampler) GetJitter(now time.Time) time.Duration {
+	if s.GetLatency(now) == 0 {
+		return 0
+	}
+	const keptCount = tailBlockCount - omittedBlockCount
+	jitters := s.window.blockJitters
+	slices.Sort(jitters[:])
+	return sumDurations(jitters[:keptCount]) / keptCount
+}
+
 // GetFloor returns the lowest estimate of the last 12 to 24 hours, or 0 if there has been none.
 func (s *Sampler) GetFloor() time.Duration {
 	if s.previousFloor == 0 {
@@ -83,4 +98,11 @@ func (s *Sampler) GetFloor() time.Duration {
 func findUpperQuartile(samples []time.Duration) time.Duration {
 	slices.Sort(samples)
 	return samples[(len(samples)-1)*3/4]
+}
+
+func sumDurations(durations []time.Duration) (sum time.Duration) {
+	for _, duration := range durations {
+		sum += duration
+	}
+	return sum
 }

@@ -40,6 +40,33 @@ func TestSamplerEstimatesSustainedAndRecurringDelays(t *testing.T) {
 	}
 }
 
+func TestSamplerEstimatesOnlyRecurringJitter(t *testing.T) {
+	const normal, late = time.Millisecond, 51 * time.Millisecond
+	for _, c := range []struct {
+		name           string
+		isLate         func(index int) bool // Of 200 samples.
+		expectedJitter time.Duration
+	}{
+		{"a constant delay", func(int) bool { return true }, 0},
+		{"one incident of 2 s", func(index int) bool { return index >= 140 && index < 160 }, 0},
+		{"two of 25 samples", func(index int) bool { return index%25 < 2 }, 4 * time.Millisecond},
+	} {
+		var sampler Sampler
+		now := time.Unix(1e9, 0)
+		for index := range 200 {
+			sample := normal
+			if c.isLate(index) {
+				sample = late
+			}
+			now = now.Add(sampleInterval)
+			sampler.AddSample(sample, now)
+		}
+		if jitter := sampler.GetJitter(now); jitter != c.expectedJitter {
+			t.Errorf("%s: jitter=%s: expected %s", c.name, jitter, c.expectedJitter)
+		}
+	}
+}
+
 func TestSamplerForgetsOldSamplesAndFloors(t *testing.T) {
 	var sampler Sampler
 	now := time.Unix(1e9, 0)

@@ -30,6 +30,8 @@ const (
 	similarityFactor = 2
 	// A load that follows the leaders makes their new node an outlier within successionDelay of the verdict.
 	successionDelay = 10 * time.Second
+	// Jitter makes at most one node in jitterNodeDivisor slow, because the other nodes take its load.
+	jitterNodeDivisor = 5
 )
 
 // State is the health of a running node.
@@ -48,7 +50,8 @@ func (s State) String() string { return [...]string{"healthy", "slow", "recoveri
 type Verdict struct {
 	State   State
 	Outlier // The latest. It is zero for a healthy node, and for a verdict that was adopted from Node.WasAvoided.
-	// IsPersistent means that the node is slow, and has stayed so without its leaders. Its load is then not the cause.
+	// IsPersistent means that the node is slow, and has stayed so without its leaders. Its load is then not the cause. It is false
+	// for CauseJitter, which is common on shared hosts and needs no operator.
 	IsPersistent bool
 	// LeaderReduction is the fraction of its share of the leaders that the node must not have, from 0 to 1.
 	LeaderReduction float64
@@ -112,7 +115,7 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 		h, outlier := t.histories[nodeID], outliers[nodeID]
 		if loadExcess := findLoadExcess(running, h, now); !h.isAvoided(now) && outlier.Excess <= similarityFactor*loadExcess {
 			h.toleratedExcess, h.toleranceEndTime = similarityFactor*loadExcess, now.Add(relapseMemory)
-		} else if h.isAvoided(now) || admitVerdict(running, outlier.Excess, now) {
+		} else if h.isAvoided(now) || admitVerdict(running, outlier, now) {
 			h.markSlow(outlier, now)
 		}
 	}
@@ -129,22 +132,27 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 // rotate it.
 func findLoadExcess(running []*history, successor *history, now time.Time) (excess time.Duration) {
 	for _, h := range running {
-		if h != successor && now.Sub(h.verdictTime) < successionDelay && !h.isPersistent() && h.outlierTime.Before(now) {
+		if h != successor && now.Sub(h.verdictTime) < successionDelay && !h.isPersistent() && h.outlierTime.Before(now) &&
+			h.outlier.Cause != CauseJitter { // Jitter is measured over a longer time than successionDelay.
 			excess = max(excess, h.peakExcess)
 		}
 	}
 	return excess
 }
 
-// admitVerdict reports whether one more of running may avoid leadership for excess. At the limit of invariant 3, it
-// ends the verdict of a node that has recovered, or else of one whose excess is much smaller.
-func admitVerdict(running []*history, excess time.Duration, now time.Time) bool {
+// admitVerdict reports whether one more of running may avoid leadership for outlier. At the limit of invariant 3 or of
+// jitterNodeDivisor, it ends the verdict of a node that has recovered, or else of one whose excess is much smaller.
+func admitVerdict(running []*history, outlier Outlier, now time.Time) bool {
 	avoided := slices.DeleteFunc(slices.Clone(running), func(h *history) bool { return !h.isAvoided(now) })
-	if len(avoided) < max((len(running)-1)/2, 1) {
+	maxCount := (len(running) - 1) / 2
+	if outlier.Cause == CauseJitter {
+		maxCount = len(running) / jitterNodeDivisor
+	}
+	if len(avoided) < max(maxCount, 1) {
 		return true
 	}
 	weakest := slices.MinFunc(avoided, func(a, b *history) int { return cmp.Compare(a.getCurrentExcess(), b.getCurrentExcess()) })
-	if excess <= similarityFactor*weakest.getCurrentExcess() {
+	if outlier.Excess <= similarityFactor*weakest.getCurrentExcess() {
 		return false
 	}
 	weakest.isSlow, weakest.holdEndTime = false, now.Add(-rampDuration)
@@ -193,7 +201,9 @@ func (h *history) markSlow(outlier Outlier, now time.Time) {
 
 func (h *history) isAvoided(now time.Time) bool { return h.isSlow || !now.After(h.holdEndTime) }
 
-func (h *history) isPersistent() bool { return h.outlierTime.Sub(h.verdictTime) >= persistenceDelay }
+func (h *history) isPersistent() bool {
+	return h.outlier.Cause != CauseJitter && h.outlierTime.Sub(h.verdictTime) >= persistenceDelay
+}
 
 func (h *history) getVerdict(now time.Time) Verdict {
 	if h.isSlow {

@@ -25,6 +25,7 @@ type scriptedNode struct {
 	zone   string
 	isDown bool
 	delay  time.Duration // Added to each of its round trips.
+	jitter time.Duration // Added to the jitter of each of its links.
 	// falseRoundTrips and falseFloor replace what the node reports.
 	falseRoundTrips map[kv.NodeID]time.Duration
 	falseFloor      time.Duration
@@ -63,6 +64,7 @@ func (c *scriptedCluster) measureNodes() (measurements Measurements) {
 			}
 			link := Link{Observer: Endpoint{observer.ID, observer.zone}, Subject: Endpoint{subject.ID, subject.zone}}
 			link.RoundTrip = cmp.Or(c.zoneRoundTrips[getZonePair(link)], time.Millisecond) + getDelay(observer) + getDelay(subject)
+			link.Jitter = observer.jitter + subject.jitter
 			key := [2]kv.NodeID{observer.ID, subject.ID}
 			c.floors[key] = min(cmp.Or(c.floors[key], link.RoundTrip), link.RoundTrip)
 			link.RoundTrip, link.Floor = cmp.Or(observer.falseRoundTrips[subject.ID], link.RoundTrip), cmp.Or(observer.falseFloor, c.floors[key])
@@ -129,6 +131,7 @@ func (c *scriptedCluster) runCommand(t *testing.T, data *datadriven.TestData) st
 		for _, nodeID := range nodeIDs {
 			node := c.nodes[nodeID-1]
 			data.MaybeScanArgs(t, "delay", &node.delay)
+			data.MaybeScanArgs(t, "jitter", &node.jitter)
 			data.MaybeScanArgs(t, "scheduling", &node.SchedulingLatency)
 			data.MaybeScanArgs(t, "sync", &node.SyncLatency)
 			data.MaybeScanArgs(t, "cpu-usage", &node.CPUUsage)

@@ -279,7 +279,8 @@ type PeerRoundTrip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	LatencyUs     uint32                 `protobuf:"varint,2,opt,name=latency_us,json=latencyUs,proto3" json:"latency_us,omitempty"`
-	FloorUs       uint32                 `protobuf:"varint,3,opt,name=floor_us,json=floorUs,proto3" json:"floor_us,omitempty"` // The lowest latency_us of the last hours.
+	FloorUs       uint32                 `protobuf:"varint,3,opt,name=floor_us,json=floorUs,proto3" json:"floor_us,omitempty"`    // The lowest latency_us of the last hours.
+	JitterUs      uint32                 `protobuf:"varint,4,opt,name=jitter_us,json=jitterUs,proto3" json:"jitter_us,omitempty"` // The mean time by which recent round trips have exceeded their median.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,11 +336,18 @@ func (x *PeerRoundTrip) GetFloorUs() uint32 {
 	return 0
 }
 
+func (x *PeerRoundTrip) GetJitterUs() uint32 {
+	if x != nil {
+		return x.JitterUs
+	}
+	return 0
+}
+
 // NodeHealth is meta's verdict on a running node.
 type NodeHealth struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	State           string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`                                                // "healthy", "slow" or "recovering".
-	Cause           string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`                                                // "network", "cpu" or "disk". It is empty for a healthy node, and may be for a recovering one.
+	Cause           string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`                                                // "network", "cpu", "disk", "clients" or "jitter". It is empty for a healthy node, and may be for a recovering one.
 	ExcessLatencyMs float64                `protobuf:"fixed64,3,opt,name=excess_latency_ms,json=excessLatencyMs,proto3" json:"excess_latency_ms,omitempty"` // The delay that the node adds or last added, compared with a typical node.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -420,12 +428,13 @@ const file_perkvpb_health_proto_rawDesc = "" +
 	"\tforwarded\x18\x02 \x03(\v2\x1f.perkv.cluster.ForwardedTrafficR\tforwarded\"@\n" +
 	"\x10ForwardedTraffic\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"b\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\x7f\n" +
 	"\rPeerRoundTrip\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"latency_us\x18\x02 \x01(\rR\tlatencyUs\x12\x19\n" +
-	"\bfloor_us\x18\x03 \x01(\rR\afloorUs\"d\n" +
+	"\bfloor_us\x18\x03 \x01(\rR\afloorUs\x12\x1b\n" +
+	"\tjitter_us\x18\x04 \x01(\rR\bjitterUs\"d\n" +
 	"\n" +
 	"NodeHealth\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x14\n" +

@@ -119,6 +119,7 @@ func (m *PeerRoundTrip) CloneVT() *PeerRoundTrip {
 	r.NodeId = m.NodeId
 	r.LatencyUs = m.LatencyUs
 	r.FloorUs = m.FloorUs
+	r.JitterUs = m.JitterUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -293,6 +294,9 @@ func (this *PeerRoundTrip) EqualVT(that *PeerRoundTrip) bool {
 		return false
 	}
 	if this.FloorUs != that.FloorUs {
+		return false
+	}
+	if this.JitterUs != that.JitterUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -580,6 +584,11 @@ func (m *PeerRoundTrip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JitterUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JitterUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.FloorUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorUs))
 		i--
@@ -752,6 +761,9 @@ func (m *PeerRoundTrip) SizeVT() (n int) {
 	}
 	if m.FloorUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FloorUs))
+	}
+	if m.JitterUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JitterUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1371,6 +1383,25 @@ func (m *PeerRoundTrip) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FloorUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JitterUs", wireType)
+			}
+			m.JitterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JitterUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2120,6 +2151,25 @@ func (m *PeerRoundTrip) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FloorUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JitterUs", wireType)
+			}
+			m.JitterUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JitterUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -15,12 +15,11 @@ import (
 const (
 	unusableLatency = time.Duration(math.MaxInt64)
 
-	// A batch is overdue once a read that has the leader's response has waited for it for overdueLatencyFactor times the store's
-	// latency, within these bounds. The wait is counted in ticks, so a pause of this process does not count.
-	overdueTickInterval  = 2 * time.Millisecond
-	overdueLatencyFactor = 3
-	minOverdueTickCount  = 2
-	maxOverdueTickCount  = 50
+	// A batch is overdue once a read that has the leader's response has waited for it for the store's latency, plus
+	// minOverdueTickCount and up to maxOverdueTickCount. The wait is counted in ticks, so a pause of this process does not count.
+	overdueTickInterval = 2 * time.Millisecond
+	minOverdueTickCount = 2
+	maxOverdueTickCount = 50
 
 	// A sample replaces a latency that is older than maxLatencyAge, instead of moving its average.
 	maxLatencyAge = probeInterval / 2
@@ -208,7 +207,7 @@ func (a *attester) awaitAttestation(ctx context.Context, q query) bool {
 }
 
 func (a *attester) watchBatch(b *queryBatch) {
-	tickCount := int(overdueLatencyFactor * time.Duration(b.store.queries.latency.Load()) / overdueTickInterval)
+	tickCount := int(time.Duration(b.store.queries.latency.Load()) / overdueTickInterval)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	b.remainingTicks = min(minOverdueTickCount+tickCount, maxOverdueTickCount)

@@ -67,8 +67,9 @@ type readResponse interface {
 
 // readConfirmation is the caller's part in the confirmation of a Call's current attempt.
 type readConfirmation struct {
-	isLeftToLeader bool     // An earlier attempt has ended with errUnconfirmed.
-	isOffered      bool     // The request has is_confirmed_by_caller.
+	isLeftToLeader bool // An earlier attempt has ended with errUnconfirmed.
+	isOffered      bool // The request has is_confirmed_by_caller.
+	list           *voterList
 	queries        [4]query // Enough for nine voters.
 	queryCount     int
 }
@@ -102,6 +103,7 @@ func (r *Router) startConfirmation(call *Call, route *Route) {
 // queryFollowers queries the fastest followers that form a quorum with the leader, and reports whether it has done so.
 func (r *Router) queryFollowers(confirmation *readConfirmation, list *voterList) bool {
 	now := r.attester.getTime()
+	confirmation.list = list
 	mask, isReached := list.selectQuorum()
 	if bits.OnesCount64(mask&^list.leaderMask) > len(confirmation.queries) {
 		mask, isReached = 0, false
@@ -171,11 +173,7 @@ func (r *Router) finishConfirmation(ctx context.Context, call *Call) error {
 		return nil
 	}
 	confirmation := &call.confirmation
-	isConfirmed := confirmation.isOffered
-	for _, q := range confirmation.queries[:confirmation.queryCount] {
-		isConfirmed = isConfirmed && r.attester.awaitAttestation(ctx, q)
-	}
-	if isConfirmed {
+	if confirmation.isOffered && (r.awaitAttestations(ctx, confirmation) || r.queryOtherFollowers(ctx, confirmation)) {
 		return nil
 	}
 	if ctx.Err() != nil {
@@ -183,6 +181,24 @@ func (r *Router) finishConfirmation(ctx context.Context, call *Call) error {
 	}
 	confirmation.isLeftToLeader = true
 	return errUnconfirmed
+}
+
+// awaitAttestations reports whether every query of confirmation succeeds.
+func (r *Router) awaitAttestations(ctx context.Context, confirmation *readConfirmation) bool {
+	for _, q := range confirmation.queries[:confirmation.queryCount] {
+		if !r.attester.awaitAttestation(ctx, q) {
+			return false
+		}
+	}
+	return true
+}
+
+// queryOtherFollowers follows a query of first that has failed or is overdue, and so made its voter unusable. It reports whether
+// another quorum attests the term, or the first one has done so meanwhile. That takes one round trip, and repeating the read two.
+func (r *Router) queryOtherFollowers(ctx context.Context, first *readConfirmation) bool {
+	var second readConfirmation
+	return ctx.Err() == nil &&
+		(r.queryFollowers(&second, first.list) && r.awaitAttestations(ctx, &second) || r.awaitAttestations(ctx, first))
 }
 
 // updateVoters merges the route of report into the cache, and attaches the list to the cached route of that range.

@@ -3,11 +3,13 @@ package attestation
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/transport"
 )
 
 // fallbackLatency bounds the read that finds a follower unresponsive: the leader's response, the wait for the follower, and
@@ -46,6 +48,24 @@ func TestFaultyFollowerDelaysOneRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOtherFollowerAttestsInPlaceOfALateOne(t *testing.T) {
+	runFixture(t, testcluster.Config{}, readByGet, func(f *fixture) {
+		f.preferFollower(f.followers[0])
+		f.requireAttestedReads()
+		f.Network.BlockLink(f.followers[0].Name, readerHost)
+		var readCount atomic.Int32
+		f.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+			if from == readerHost && frame.Method == transport.MethodGet {
+				readCount.Add(1)
+			}
+			return simnet.Action{}
+		})
+		if latencies := f.readRepeatedly(100 * time.Millisecond); int(readCount.Load()) != len(latencies) {
+			t.Errorf("request_count=%d for %d reads: expected no repeated request", readCount.Load(), len(latencies))
+		}
+	})
 }
 
 func TestLeaderConfirmsForAReaderThatReachesNoFollower(t *testing.T) {

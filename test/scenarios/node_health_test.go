@@ -121,6 +121,26 @@ func TestManyLeadersLeaveAStoreThatIsMostlyPaused(t *testing.T) {
 	})
 }
 
+// The store stalls for 60 of every 370 ms, which leaves the 75th percentile of its round trips normal.
+func TestLeadersLeaveAStoreWithJitter(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
+		store := s.FindLeader(createBalancedRanges(s, 10)[0])
+		for endTime := time.Now().Add(20 * time.Second); time.Now().Before(endTime); time.Sleep(310 * time.Millisecond) {
+			s.Network.PauseHost(store.Name)
+			time.Sleep(60 * time.Millisecond)
+			s.Network.ResumeHost(store.Name)
+		}
+		status, err := s.GetStatus(s.Context)
+		s.Require(err)
+		health, leaderCount := fetchNodeStatus(s, store).Health, countLeaders(s, store)
+		if leaderCount > 0 || health.GetCause() != "jitter" || len(status.Problems) > 0 {
+			t.Errorf("leader_count=%d health=%v problems=%q: expected 0 leaders, cause=jitter and no problem", leaderCount, health, status.Problems)
+		}
+	})
+}
+
 // A lost packet arrives after a retransmission timeout.
 func TestStoreThatLosesPacketsIsSlow(t *testing.T) {
 	testtier.RequireIntegration(t)

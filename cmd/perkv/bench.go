@@ -11,7 +11,7 @@ import (
 )
 
 type benchCommand struct {
-	Wallet benchWalletCommand `cmd:"" help:"Run the wallet mix and check every answer. Exit 1 on a wrong one."`
+	Wallet benchWalletCommand `cmd:"" help:"Run the wallet mix and check every result. Exit 1 on a wrong one."`
 	Merge  benchMergeCommand  `cmd:"" help:"Combine the saved results of several instances."`
 	Worker benchWorkerCommand `cmd:"" hidden:""`
 }
@@ -21,8 +21,8 @@ type benchWalletCommand struct {
 	HistoryDepth         int64         `placeholder:"COUNT" help:"Ledger entries to load for each wallet. Default: as in the data set, or 0."`
 	Rate                 float64       `default:"0" help:"Transfers per second. 0 runs a closed loop."`
 	FindRate             bool          `help:"Search for the highest rate within the bounds, from --rate."`
-	MaxTransferP99       time.Duration `name:"max-transfer-p99" default:"20ms" help:"Bound of --find-rate on transfers."`
-	MaxReadP99           time.Duration `name:"max-read-p99" default:"5ms" help:"Bound of --find-rate on reads."`
+	MaxTransferP99       time.Duration `name:"max-transfer-p99" env:"PERKV_MAX_TRANSFER_P99" default:"20ms" help:"Bound of --find-rate on transfers."`
+	MaxReadP99           time.Duration `name:"max-read-p99" env:"PERKV_MAX_READ_P99" default:"5ms" help:"Bound of --find-rate on reads."`
 	ProcessCount         int           `default:"1" help:"Client processes, which share --rate and --concurrency."`
 	Concurrency          int           `placeholder:"COUNT" help:"Clients (256), or in-flight limit (rate/5, up to 16384)."`
 	Duration             time.Duration `default:"30s" help:"Measured time."`

@@ -90,9 +90,17 @@ func (f *connectionFlags) runRetryingSession(ctx context.Context, retryTimeout t
 	}
 	defer session.Close()
 	if err = run(session); errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w: check `perkv status`, or raise --timeout (%s)", err, f.Timeout)
+		return addTimeoutAdvice(err, f.Timeout)
 	}
 	return err
+}
+
+// addTimeoutAdvice names --timeout, and `perkv status` unless err already does.
+func addTimeoutAdvice(err error, timeout time.Duration) error {
+	if strings.Contains(err.Error(), "`perkv status`") {
+		return fmt.Errorf("%w (--timeout is %s)", err, timeout)
+	}
+	return fmt.Errorf("%w: check `perkv status`, or raise --timeout (%s)", err, timeout)
 }
 
 // runOperation connects and calls run, which has --timeout to finish.

@@ -51,7 +51,7 @@ type commandLine struct {
 	Revert   revertCommand   `cmd:"" group:"Administration" help:"Undo the writes of a time window in a span."`
 	Recover  recoverCommand  `cmd:"" group:"Administration" help:"Rebuild ranges or meta after a majority of their disks is lost."`
 
-	Bench   benchCommand   `cmd:"" group:"Tools" help:"Measure a cluster and check its answers."`
+	Bench   benchCommand   `cmd:"" group:"Tools" help:"Measure a cluster and check its results."`
 	Certs   certsCommand   `cmd:"" group:"Tools" help:"Manage the certificates for mutual TLS."`
 	Version versionCommand `cmd:"" group:"Tools" help:"Print the version."`
 

@@ -65,7 +65,7 @@ func (c *nodeDeclareLostCommand) declareNodesLost(ctx context.Context, session *
 	}
 	status, err := session.GetStatus(ctx)
 	if err != nil {
-		return addProgress(fmt.Errorf("ask the meta leader for the down stores: %w", err))
+		return addProgress(fmt.Errorf("query the meta leader for the down stores: %w", err))
 	}
 	stores, err := c.selectStores(status.Stores)
 	if err != nil && len(declaredIDs) == 0 {

@@ -65,7 +65,7 @@ func printMetaReport(writer io.Writer, report *recovery.MetaReport, isApplied bo
 		fmt.Fprintf(writer, "Absent or former stores:\t%v\n", report.AbsentStoreIDs)
 	}
 	fmt.Fprintf(writer, "Timestamps exceed:\t%s, %s\n", formatTimestamp(report.TimestampBound), proof)
-	fmt.Fprintf(writer, "Safe point:\t%s\nHolds kept:\t%d\n", formatTimestamp(report.ReadSafePoint), len(report.HoldNames))
+	fmt.Fprintf(writer, "Safe point:\t%s\nHolds kept:\t%d\n", formatSafePoint(report.ReadSafePoint), len(report.HoldNames))
 	for _, loss := range report.Losses {
 		fmt.Fprintf(writer, "Lost:\t%s\n", loss)
 	}

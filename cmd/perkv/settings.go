@@ -22,7 +22,7 @@ type settingsFlags struct {
 	RangeSize        byteSize      `placeholder:"SIZE" help:"Size at which a range splits. Default: 256MiB."`
 	GCRetention      time.Duration `placeholder:"DURATION" help:"Time for which old versions stay readable. Default: 10m."`
 	OutcomeRetention time.Duration `placeholder:"DURATION" help:"Time for which a commit token resolves. Default: 24h."`
-	StoreRepairDelay time.Duration `placeholder:"DURATION" help:"Time after which a silent store's replicas are rebuilt."`
+	StoreRepairDelay time.Duration `placeholder:"DURATION" help:"Time after which an unresponsive store's replicas are rebuilt."`
 }
 
 func (f *settingsFlags) buildSettings() (*pb.ClusterSettings, error) {

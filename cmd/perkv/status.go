@@ -29,10 +29,10 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	err := c.runOperation(ctx, func(operationContext context.Context, session *admin.Session) error {
 		status, err := session.GetStatus(operationContext)
 		if errors.Is(err, context.DeadlineExceeded) { // Without that cause, runSession adds no advice to run this command.
-			return fmt.Errorf("ask the meta leader, which needs a majority of the meta members: %v\n  %s\n%s", err,
+			return fmt.Errorf("query the meta leader, which needs a majority of the meta members: %v\n  %s\n%s", err,
 				strings.Join(session.DescribeMembers(ctx), "\n  "), lostMetaAdvice)
 		} else if err != nil {
-			return fmt.Errorf("ask the meta leader: %w", err)
+			return fmt.Errorf("query the meta leader: %w", err)
 		}
 		return c.printReport(status, func(writer io.Writer) { printStatus(writer, status) })
 	})
@@ -46,8 +46,8 @@ func printStatus(writer io.Writer, status *admin.Status) {
 	fmt.Fprintf(writer, "Cluster:\t%s\nOracle leader:\t%s\n", status.ClusterID, status.OracleLeaderAddress)
 	fmt.Fprintf(writer, "Ranges:\t%d (%d under-replicated, %d unavailable)\n",
 		status.RangeCount, status.UnderReplicatedRangeCount, status.UnavailableRangeCount)
-	fmt.Fprintf(writer, "Locks:\t%d\nSafe point:\t%s\n", status.LockCount, formatTimestamp(status.ReadSafePoint))
-	fmt.Fprintf(writer, "Outcome safe point:\t%s\n", formatTimestamp(status.OutcomeSafePoint))
+	fmt.Fprintf(writer, "Locks:\t%d\nSafe point:\t%s\n", status.LockCount, formatSafePoint(status.ReadSafePoint))
+	fmt.Fprintf(writer, "Outcome safe point:\t%s\n", formatSafePoint(status.OutcomeSafePoint))
 	settings := status.Settings
 	fmt.Fprintf(writer, "Settings:\treplica count %d, range size %s, GC retention %s, outcome retention %s, store repair delay %s\n",
 		settings.ReplicaCount, humanize.IBytes(settings.RangeSizeBytes),
@@ -129,6 +129,13 @@ func formatTimestamp(ts kv.Timestamp) string {
 		return "0"
 	}
 	return fmt.Sprintf("%d (%s)", ts, kv.GetTime(ts).UTC().Format(time.RFC3339))
+}
+
+func formatSafePoint(ts kv.Timestamp) string {
+	if ts == 0 {
+		return "none yet"
+	}
+	return formatTimestamp(ts)
 }
 
 func formatMilliseconds(count uint64) string {

@@ -78,8 +78,11 @@ func (l *leader) acknowledgeIncidents(ctx context.Context, request *pb.Acknowled
 func (b statusBuilder) addIncidents() {
 	b.Incidents = b.current.Incidents
 	for _, recorded := range b.current.ListUnacknowledgedIncidents() {
-		b.addProblem("incident %d at %s may have lost acknowledged data: %s: compare the application's records of that time with the "+
-			"database, then run `perkv incident acknowledge %[1]d`", recorded.Id,
-			time.UnixMilli(recorded.UnixTimeMs).UTC().Format(time.RFC3339), incident.DescribeIncident(recorded))
+		remedy := "compare the application's records of that time with the database"
+		if recorded.Kind == pb.IncidentKind_INCIDENT_KIND_META_RECOVERED { // Meta holds no commit.
+			remedy = "create the lost holds again and, if the recovery needed --min-timestamp, " + remedy
+		}
+		b.addProblem("incident %d at %s may have lost acknowledged data: %s: %s, then run `perkv incident acknowledge %[1]d`", recorded.Id,
+			time.UnixMilli(recorded.UnixTimeMs).UTC().Format(time.RFC3339), incident.DescribeIncident(recorded), remedy)
 	}
 }

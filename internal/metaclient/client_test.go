@@ -62,6 +62,9 @@ func TestConnectNamesTheCauseOfFailure(t *testing.T) {
 				if !kv.HasCode(err, test.code) || !strings.Contains(err.Error(), test.text) {
 					t.Fatalf("err=%v: expected %s with %q", err, test.code, test.text)
 				}
+				if strings.Contains(err.Error(), "meta1:9: meta1:9") {
+					t.Errorf("err=%v: expected no repeated address", err)
+				}
 			})
 		})
 	}

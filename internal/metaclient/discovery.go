@@ -115,7 +115,8 @@ func newDiscoveryError(answers []endpointAnswer) error {
 			details = append(details, fmt.Sprintf("%s: cluster_id=%016x", answer.address, answer.cluster.ClusterId))
 			continue
 		}
-		details = append(details, fmt.Sprintf("%s: %v", answer.address, answer.err))
+		prefix := answer.address + ": " // The errors of package transport already start with it.
+		details = append(details, prefix+strings.TrimPrefix(answer.err.Error(), prefix))
 		switch failureCode := kv.ConvertError(answer.err).Code; failureCode {
 		case pb.Code_CODE_WRONG_CLUSTER:
 			foreignCount++

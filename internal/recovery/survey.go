@@ -166,7 +166,12 @@ func (r *Ranges) inspectSurvivors(ctx context.Context, stores []*pb.NodeStatus, 
 		if store.Address == "" {
 			err = errors.New("its address is unknown")
 		} else if responses[index], err = inspectStore(ctx, r.pool, store.Address, includesReplicas); err == nil {
-			if nodeID := responses[index].Store.GetNodeId(); nodeID != store.NodeId {
+			if nodeID := responses[index].Store.GetNodeId(); nodeID == 0 {
+				return kv.NewError(pb.Code_CODE_UNAVAILABLE, "store %d at %s does not report its replicas, because it runs on an empty data "+
+					"directory and has not joined: if it replaces a lost store, run `perkv node declare-lost ID` for each lost store, so that "+
+					"it can join; otherwise start it with its data directory or, if that is lost for good, add it to --lost-stores of a new plan",
+					store.NodeId, store.Address)
+			} else if nodeID != store.NodeId {
 				err = fmt.Errorf("the directory at its address has node_id=%d", nodeID)
 			}
 		}

@@ -89,4 +89,5 @@ func TestVersionAndHelpSucceed(t *testing.T) {
 	if help := s.runCommand(); !strings.Contains(help, "bench wallet") {
 		t.Errorf("help is %q: expected the list of commands", help)
 	}
+	requireText(t, s.runCommand("bench", "wallet", "--help"), "$PERKV_MAX_TRANSFER_P99", "$PERKV_MAX_READ_P99")
 }

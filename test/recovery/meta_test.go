@@ -94,6 +94,7 @@ func TestMetaIsRecoveredFromASurvivingMember(t *testing.T) {
 			s.T.Fatalf("report is %+v, status is {%v}: expected a proof, three members, and the hold of %s", report, status, survivor.Name)
 		}
 		requireIncident(s, pb.IncidentKind_INCIDENT_KIND_META_RECOVERED, "in epoch 1")
+		s.WaitForProblem("create the lost holds again")
 		if report = s.RecoverMeta(); !report.IsAlreadyRecovered || report.MetaEpoch != 1 {
 			s.T.Fatalf("the repetition has the report %+v: expected no change", report)
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/recovery"
 	"github.com/perkv/perkv/internal/retry"
@@ -53,6 +54,26 @@ func TestRangesAreRecoveredFromOneOfThreeStores(t *testing.T) {
 		requireIncident(s, pb.IncidentKind_INCIDENT_KIND_RANGES_RECOVERED, "of which it found 0 incomplete")
 		s.SetValues("on one store", "b", "y")
 		startNodes(s, lost...)
+		requireWorkingCluster(s)
+	})
+}
+
+// The new store has an id in meta, but cannot save it before the lost witnesses are declared lost.
+func TestPlanNamesTheRemedyForAStoreThatCannotJoin(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		_, lost := writeTwoRanges(s)
+		lostIDs := destroyDisks(s, lost...)
+		s.WaitForProblem("no store can register")
+		startNodes(s, lost[0])
+		s.WaitForProblem("which was replaced")
+		_, err := s.OpenRangeRecovery().CreatePlan(s.WithTimeout(5*time.Second), lostIDs)
+		requireErrorText(s, err, "run `perkv node declare-lost ID` for each lost store")
+		for _, nodeID := range lostIDs {
+			s.Require((&admin.Session{Connection: s.Admin}).DeclareNodeLost(s.Context, nodeID))
+		}
+		s.RecoverRanges(lostIDs...)
+		startNodes(s, lost[1])
 		requireWorkingCluster(s)
 	})
 }

@@ -81,6 +81,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 ## Measurements
 
 - [load-generator](load-generator.md): The wallet benchmark.
+- [earlier-figures](earlier-figures.md): Measurements that the manual has replaced.
 - [baseline](baseline.md): The first version that ran the wallet mix.
 - [single-machine](single-machine.md): The wallet mix on one machine, against the roofline.
 - [scale](scale.md): The wallet mix on many machines.
@@ -90,6 +91,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 
 ## Code and tests
 
+- [manual-trial](manual-trial.md): A model-run trial of the manual, without the source code.
 - [layout](layout.md): The division of the packages, and the test tiers.
 - [simulation](simulation.md): The simulation and the history checker.
 - [faults](faults.md): Faults on real processes, and admission control.

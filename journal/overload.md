@@ -54,7 +54,7 @@ link for seconds and gave gaps of 7 to 8 s. The probes also listed the ranges wh
 could miss that outage.
 
 ## Final runs
-[guarantees.md](earlier-figures.md#failover-and-overload) has the commands and the summary. Overload, in the order of the runs:
+[earlier-figures.md](earlier-figures.md#failover-and-overload) has the commands and the summary. Overload, in the order of the runs:
 
 | Load | Peak, transfers/s | Share | Transfer p99 before, ms | In seconds 1 to 8 after the surge, ms |
 | --- | --: | --: | --: | --- |

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -121,17 +123,26 @@ func TestManyLeadersLeaveAStoreThatIsMostlyPaused(t *testing.T) {
 	})
 }
 
-// The store stalls for 60 of every 370 ms, which leaves the 75th percentile of its round trips normal.
+// One in six of the store's heartbeats is late, which leaves the 75th percentile of its round trips normal.
 func TestLeadersLeaveAStoreWithJitter(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
 		store := s.FindLeader(createBalancedRanges(s, 10)[0])
-		for endTime := time.Now().Add(20 * time.Second); time.Now().Before(endTime); time.Sleep(310 * time.Millisecond) {
-			s.Network.PauseHost(store.Name)
-			time.Sleep(60 * time.Millisecond)
-			s.Network.ResumeHost(store.Name)
-		}
+		const heartbeatMethod = transport.FirstRaftMethod + 1
+		var mutex sync.Mutex
+		heartbeatCounts := map[string]int{}
+		s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) (action simnet.Action) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if from == store.Name && frame.Method == heartbeatMethod {
+				if heartbeatCounts[to]++; heartbeatCounts[to]%6 == 0 {
+					action.Delay = 18 * time.Millisecond
+				}
+			}
+			return action
+		})
+		time.Sleep(25 * time.Second)
 		status, err := s.GetStatus(s.Context)
 		s.Require(err)
 		health, leaderCount := fetchNodeStatus(s, store).Health, countLeaders(s, store)

@@ -30,3 +30,13 @@ internals page until it had finished. No human took part. All nodes were process
 | Command line | Two flags had variables such as `PERKV_MAX_READ_P_99`, and some have none, against the stated rule. | Renamed, and listed. |
 
 `recover plan` could skip a store that has no id yet. It does not, because a survivor whose mount has failed looks the same, and may have the best log.
+
+## The internals against the code
+
+The constants of the internals pages were compared with the declarations in the code, and the layers with `go list`. Two statements were wrong: `coordinator` imports
+`reservation`, which the table put above it, and a restart can replay 4 minutes of the log, not 30 s. Protocol descriptions were compared only with the package comments
+and the comments of package `batch`.
+
+The other workloads were measured again, once each. Against the [earlier figures](earlier-figures.md#other-workloads), which had 14 vCPUs instead of 8, most costs are equal or
+lower. A write of 4 MiB takes twice the server CPU time (180 against 91 ms), a read of 400 KiB too (3.3 against 1.7 ms), and a collected version 3.4 against 1.4 µs. The
+causes were not traced, and single runs on a shared disk cannot separate them from noise.

@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -41,7 +42,11 @@ func (l *leader) receiveHeartbeat(
 	if request.SettledTs == current.ReadSafePoint && len(request.SettledSpans) > 0 {
 		l.gcRound.addSpans(request.SettledTs, request.SettledSpans)
 	}
+	previous := l.stores.getActivity(request.NodeId).statistics
 	l.stores.recordHeartbeat(request, l.clock.readUptimeMs())
+	if len(request.Statistics.GetUnreachablePeerIds()) != len(previous.GetUnreachablePeerIds()) {
+		syncutil.SendSignal(l.silenceChanges)
+	}
 	l.history.receiveNodeReport(request.EventReport, event.Node{ID: request.NodeId, Address: request.Address})
 	l.stores.recordSightings(request.HeardPeerIds, l.clock.readUptimeMs())
 	activity := l.stores.getActivity(request.NodeId)

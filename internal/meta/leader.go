@@ -47,11 +47,12 @@ type leader struct {
 
 // leaderOracle is the part of a leader that issues timestamps.
 type leaderOracle struct {
-	oracle       *oracle.Oracle
-	directive    atomic.Pointer[directive] // Never nil.
-	rollback     oracleRollback
-	handover     oracleHandover
-	requestCount atomic.Uint64 // Timestamp requests since the last update of the throttle.
+	oracle         *oracle.Oracle
+	directive      atomic.Pointer[directive] // Never nil.
+	rollback       oracleRollback
+	handover       oracleHandover
+	requestCount   atomic.Uint64 // Timestamp requests since the last update of the throttle.
+	silenceChanges chan struct{} // Signals that the result of listSilentAddresses may have changed.
 }
 
 // leaderPlacement is the part of a leader that tracks stores and ranges, and moves replicas.
@@ -88,6 +89,7 @@ func startLeader(m *member, term uint64) *leader {
 		OnResult:     m.server.metrics.countAction,
 		Logger:       m.server.logger,
 	})
+	l.silenceChanges = make(chan struct{}, 1)
 	l.directive.Store(&directive{message: &pb.OracleDirective{Term: term}})
 	var ctx context.Context
 	ctx, l.stop = context.WithCancel(m.ctx)

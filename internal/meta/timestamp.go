@@ -11,8 +11,8 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/oracle"
+	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
-	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -25,6 +25,8 @@ const (
 	// One store in storesPerRelay is a relay. With fewer than minRelayCount relays, pacing alone limits the rate.
 	storesPerRelay = 8
 	minRelayCount  = 2
+	// minReportedSilenceMs is two intervals of a store's heartbeats, and less than its peers take to find it unreachable.
+	minReportedSilenceMs = 500
 )
 
 // directive is an immutable OracleDirective with the list from which its voters were taken.
@@ -92,10 +94,16 @@ func (l *leader) runDirectives(ctx context.Context) {
 		max(requestRatePerCore*runtime.GOMAXPROCS(0), minDefaultRequestRate)))}
 	var relayAddresses []string
 	for {
-		l.publishDirective(&throttle, relayAddresses)
-		startTime := time.Now()
-		if retry.Sleep(ctx, directiveInterval) != nil {
-			return
+		startTime, intervalEnd := time.Now(), time.After(directiveInterval)
+		for isIntervalOver := false; !isIntervalOver; {
+			l.publishDirective(&throttle, relayAddresses)
+			select {
+			case <-l.silenceChanges:
+			case <-intervalEnd:
+				isIntervalOver = true
+			case <-ctx.Done():
+				return
+			}
 		}
 		if relayAddresses = nil; throttle.IsActive() {
 			relayAddresses = l.selectRelays()
@@ -108,6 +116,7 @@ func (l *leader) publishDirective(throttle *oracle.Throttle, relayAddresses []st
 	previous := l.directive.Load().message
 	next := &directive{voters: l.group.ListVoters(l.term), message: &pb.OracleDirective{
 		Term: l.term, Version: previous.Version, SendIntervalUs: uint32(throttle.GetSendInterval().Microseconds()),
+		SilentAddresses: l.listSilentAddresses(),
 	}}
 	if next.voters == nil {
 		return
@@ -126,6 +135,28 @@ func (l *leader) publishDirective(throttle *oracle.Throttle, relayAddresses []st
 	if (previous.RelayedFraction > 0) != (next.message.RelayedFraction > 0) {
 		l.server.logger.Info("timestamp relays changed", "relay_count", len(next.message.RelayAddresses))
 	}
+}
+
+// listSilentAddresses returns the stores that a peer cannot reach, and that have sent no heartbeat for minReportedSilenceMs or in this term.
+func (l *leader) listSilentAddresses() (addresses []string) {
+	current, uptimeMs := l.getState(), l.clock.readUptimeMs()
+	isUnreachable := map[kv.NodeID]bool{}
+	isHeard := func(activity storeActivity) bool {
+		return activity.statistics != nil && activity.getSilenceMs(uptimeMs) < minReportedSilenceMs
+	}
+	for record := range current.ListStores() {
+		if activity := l.stores.getActivity(record.NodeId); isHeard(activity) {
+			for _, peerID := range activity.statistics.UnreachablePeerIds {
+				isUnreachable[peerID] = true
+			}
+		}
+	}
+	for record := range current.ListStores() {
+		if isUnreachable[record.NodeId] && !state.IsRetired(record) && !isHeard(l.stores.getActivity(record.NodeId)) {
+			addresses = append(addresses, record.Address)
+		}
+	}
+	return addresses
 }
 
 // selectRelays returns the first healthy store of every storesPerRelay stores, so a failure replaces only one relay.

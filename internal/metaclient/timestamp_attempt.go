@@ -71,6 +71,9 @@ func (c *Client) sendRequest(
 		if err != nil && !isRelayed {
 			err = c.handleFailure(target, err)
 		}
+		if err == nil && response.Directive != nil {
+			c.pool.SetSilentServers(response.Directive.SilentAddresses)
+		}
 		b.mutex.Lock()
 		switch {
 		case err != nil && isRelayed:

@@ -44,6 +44,7 @@ type Peer struct {
 	exit                   exitEvidence
 	silence                silenceLimit
 	calls                  callTable
+	remainingReportSweeps  int // See suspectServer.
 	isSweeping             bool
 	lastPingID, lastPongID uint64
 	isClosed               bool

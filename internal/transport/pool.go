@@ -37,16 +37,17 @@ type Pool struct {
 	// Events records the slow calls and stalls of the process, for every layer that shares the pool. Close closes it.
 	Events *event.Recorder
 
-	config        PoolConfig
-	ctx           context.Context // Ends at Close.
-	cancel        context.CancelFunc
-	goroutines    sync.WaitGroup
-	clusterID     atomic.Uint64
-	sweeper       sweeper
-	epochs        epochPolicyCell
-	refusal       atomic.Pointer[pb.Error]
-	local         atomic.Pointer[localServer]
-	blockingCalls blockingCallPool
+	config         PoolConfig
+	ctx            context.Context // Ends at Close.
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
+	clusterID      atomic.Uint64
+	sweeper        sweeper
+	silenceReports silenceReports
+	epochs         epochPolicyCell
+	refusal        atomic.Pointer[pb.Error]
+	local          atomic.Pointer[localServer]
+	blockingCalls  blockingCallPool
 
 	congestionCount atomic.Int64
 

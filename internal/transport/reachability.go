@@ -71,14 +71,7 @@ func (p *Peer) requestConnection() {
 // reportSilence passes failure to the lanes that have none, and makes those that are connected verify it.
 func (p *Pool) reportSilence(address string, failure *connectionFailure) {
 	for _, lane := range callLanes {
-		peer := p.GetPeer(address, lane)
-		peer.mutex.Lock()
-		if peer.failure.CompareAndSwap(nil, failure) && peer.connection != nil {
-			peer.connection.queue.pushControlFrame(FramePing, 0)
-			peer.connection.isAnswerDue = true
-			peer.startSweepLocked()
-		}
-		peer.mutex.Unlock()
+		p.GetPeer(address, lane).suspectServer(failure, 0)
 	}
 }
 

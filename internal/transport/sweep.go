@@ -22,6 +22,7 @@ func (p *Peer) sweepCalls() bool {
 		needsPing = needsPing || call.pingID > p.lastPingID
 		return isExpired
 	})
+	suspect := p.removeSuspectCallsLocked()
 	if needsPing {
 		p.lastPingID++
 		p.connection.queue.pushControlFrame(FramePing, p.lastPingID)
@@ -29,12 +30,17 @@ func (p *Peer) sweepCalls() bool {
 	// The next received byte clears p.failure, so while that is set, hasReceived is older than the failure and does not refute it.
 	isAnswerDue := p.connection != nil && p.checkLivenessLocked(hasRemoteCalls || p.failure.Load() != nil)
 	isSweeping := isAnswerDue || p.calls.getCount() > 0
-	p.isSweeping = isSweeping
+	if p.isSweeping = isSweeping; !isSweeping {
+		p.remainingReportSweeps = 0
+	}
 	p.mutex.Unlock()
 
 	for _, call := range expired {
 		call.deliverResult(callResult{err: &markedError{p.newError(pb.Code_CODE_OUTCOME_UNKNOWN,
 			"no reply to method %d within the timeout of %v", call.method, call.timeout), ErrTimeout}})
+	}
+	if len(suspect) > 0 {
+		failCalls(suspect, p.newError(pb.Code_CODE_OUTCOME_UNKNOWN, "no reply, and meta reports that the server is silent"))
 	}
 	return isSweeping
 }

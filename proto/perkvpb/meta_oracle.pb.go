@@ -173,6 +173,7 @@ type OracleDirective struct {
 	SendIntervalUs  uint32                 `protobuf:"varint,4,opt,name=send_interval_us,json=sendIntervalUs,proto3" json:"send_interval_us,omitempty"`   // The minimum time between two requests of one caller.
 	RelayedFraction float64                `protobuf:"fixed64,5,opt,name=relayed_fraction,json=relayedFraction,proto3" json:"relayed_fraction,omitempty"` // The fraction of callers that should use one of relay_addresses.
 	RelayAddresses  []string               `protobuf:"bytes,6,rep,name=relay_addresses,json=relayAddresses,proto3" json:"relay_addresses,omitempty"`
+	SilentAddresses []string               `protobuf:"bytes,7,rep,name=silent_addresses,json=silentAddresses,proto3" json:"silent_addresses,omitempty"` // Stores that neither their peers nor meta hear, so that no caller waits for its own timeout.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -245,6 +246,13 @@ func (x *OracleDirective) GetRelayedFraction() float64 {
 func (x *OracleDirective) GetRelayAddresses() []string {
 	if x != nil {
 		return x.RelayAddresses
+	}
+	return nil
+}
+
+func (x *OracleDirective) GetSilentAddresses() []string {
+	if x != nil {
+		return x.SilentAddresses
 	}
 	return nil
 }
@@ -377,14 +385,15 @@ const file_perkvpb_meta_oracle_proto_rawDesc = "" +
 	"\x15GetTimestampsResponse\x12\x17\n" +
 	"\alast_ts\x18\x01 \x01(\x04R\x06lastTs\x12%\n" +
 	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\x12<\n" +
-	"\tdirective\x18\x03 \x01(\v2\x1e.perkv.cluster.OracleDirectiveR\tdirective\"\xeb\x01\n" +
+	"\tdirective\x18\x03 \x01(\v2\x1e.perkv.cluster.OracleDirectiveR\tdirective\"\x96\x02\n" +
 	"\x0fOracleDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
 	"\x06voters\x18\x03 \x03(\v2\x14.perkv.cluster.VoterR\x06voters\x12(\n" +
 	"\x10send_interval_us\x18\x04 \x01(\rR\x0esendIntervalUs\x12)\n" +
 	"\x10relayed_fraction\x18\x05 \x01(\x01R\x0frelayedFraction\x12'\n" +
-	"\x0frelay_addresses\x18\x06 \x03(\tR\x0erelayAddresses\"\\\n" +
+	"\x0frelay_addresses\x18\x06 \x03(\tR\x0erelayAddresses\x12)\n" +
+	"\x10silent_addresses\x18\a \x03(\tR\x0fsilentAddresses\"\\\n" +
 	"\x11AttestTermRequest\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x14\n" +

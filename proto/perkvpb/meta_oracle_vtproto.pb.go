@@ -83,6 +83,11 @@ func (m *OracleDirective) CloneVT() *OracleDirective {
 		copy(tmpContainer, rhs)
 		r.RelayAddresses = tmpContainer
 	}
+	if rhs := m.SilentAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SilentAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -227,6 +232,15 @@ func (this *OracleDirective) EqualVT(that *OracleDirective) bool {
 	}
 	for i, vx := range this.RelayAddresses {
 		vy := that.RelayAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SilentAddresses) != len(that.SilentAddresses) {
+		return false
+	}
+	for i, vx := range this.SilentAddresses {
+		vy := that.SilentAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -444,6 +458,15 @@ func (m *OracleDirective) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SilentAddresses) > 0 {
+		for iNdEx := len(m.SilentAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SilentAddresses[iNdEx])
+			copy(dAtA[i:], m.SilentAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if len(m.RelayAddresses) > 0 {
 		for iNdEx := len(m.RelayAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RelayAddresses[iNdEx])
@@ -657,6 +680,12 @@ func (m *OracleDirective) SizeVT() (n int) {
 	}
 	if len(m.RelayAddresses) > 0 {
 		for _, s := range m.RelayAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SilentAddresses) > 0 {
+		for _, s := range m.SilentAddresses {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1136,6 +1165,38 @@ func (m *OracleDirective) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RelayAddresses = append(m.RelayAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SilentAddresses = append(m.SilentAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1788,6 +1849,42 @@ func (m *OracleDirective) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.RelayAddresses = append(m.RelayAddresses, stringValue)
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SilentAddresses = append(m.SilentAddresses, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -16,7 +16,7 @@ internals page until it had finished. No human took part. All nodes were process
 | Where | Problem | Change |
 | --- | --- | --- |
 | `recover plan` | One lost store had restarted on its empty disk, as under a service manager. Meta had given it an id, which it could not save without a quorum of the witnesses. The command that `status` printed then waited 30 s, and advised starting that store "with its data directory". | The error names `node declare-lost`, and the page has that step. |
-| `status`, in that state | It calls the new store "down only to meta, which it cannot reach", and at times adds it to `--lost-stores`. | The runbook sends the reader to the witnesses' problem first. The message is unchanged. |
+| `status`, in that state | It calls the new store "down only to meta, which it cannot reach", and at times adds it to `--lost-stores`. | The message and the runbook send the reader to the witnesses' problem first. The list of ids is unchanged: `plan` accepts it. |
 | `status` | After `recover meta`, which loses no commit, it advised comparing the application's records. `Safe point: 0` looked like a fault. | It names the lost holds, and prints `none yet`. |
 | Errors | A failed connection repeated each address, and a timeout repeated "`perkv status`". | Each appears once. |
 | Runbook | It lacked the two messages that lost meta disks cause first: `not connected` and `is not initialized`. | Added. |

@@ -132,8 +132,8 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, bloc
 	case fault != "":
 		b.addProblem("%s", fault)
 	case store.isCutOff:
-		b.addProblem("store %d at %s is down only to meta, which it cannot reach: check its network and its /health, and "+
-			"keep it running, because it cannot start without meta", nodeID, address)
+		b.addProblem("store %d at %s is down only to meta, which it cannot reach: check its network and its /health, unless another "+
+			"problem says that no store can register, and keep it running, because it cannot start without meta", nodeID, address)
 	case store.isInCrashLoop() || !store.IsUp && store.isStarting():
 		b.addProblem("store %d at %s is down: it has restarted, but has not recovered or keeps failing: read its log, and "+
 			"keep its data directory; its replicas are rebuilt after %s if enough other stores are up", nodeID, address, repairDelay)

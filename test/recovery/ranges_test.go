@@ -69,6 +69,7 @@ func TestPlanNamesTheRemedyForAStoreThatCannotJoin(t *testing.T) {
 		s.WaitForProblem("which was replaced")
 		_, err := s.OpenRangeRecovery().CreatePlan(s.WithTimeout(5*time.Second), lostIDs)
 		requireErrorText(s, err, "run `perkv node declare-lost ID` for each lost store")
+		s.WaitForProblem("unless another problem says that no store can register")
 		for _, nodeID := range lostIDs {
 			s.Require((&admin.Session{Connection: s.Admin}).DeclareNodeLost(s.Context, nodeID))
 		}

@@ -144,7 +144,10 @@ func TestDeepVerificationDetectsEachFault(t *testing.T) {
 			d.applyWrites(append(w, client.KeyValue{Key: key, Value: value})...)
 		},
 	} {
-		for _, processCount := range []int{1, 3} {
+		// The last run offers more transfers than there are wallets, so each instance checks its whole share.
+		for _, run := range [][2]int{{1, 1}, {3, 1}, {3, 3}} {
+			processCount, config := run[0], newDeepConfig()
+			config.Duration = time.Duration(run[1]) * time.Second
 			synctest.Test(t, func(t *testing.T) {
 				database := &memoryDatabase{latency: time.Millisecond}
 				database.commitTransfer = func(number int, w writes) error {
@@ -155,9 +158,10 @@ func TestDeepVerificationDetectsEachFault(t *testing.T) {
 					}
 					return nil
 				}
-				result := runShares(t, database, newDeepConfig(), processCount)
+				result := runShares(t, database, config, processCount)
 				if !strings.Contains(strings.Join(result.Violations, "\n"), violation) {
-					t.Errorf("process_count=%d: violations are %q: expected one with %q", processCount, result.Violations, violation)
+					t.Errorf("process_count=%d duration=%v: violations are %q: expected one with %q",
+						processCount, config.Duration, result.Violations, violation)
 				}
 			})
 		}

@@ -1,9 +1,13 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
 
@@ -14,6 +18,8 @@ const (
 	minReportPageSize  = 1000
 	maxReportPageSize  = 16000 // A report that has fallen behind catches up with larger pages.
 	reportPollInterval = 5 * time.Millisecond
+	// maxReportPagesInFlight lets the report keep its rate on a network, where a large page takes over 100 ms.
+	maxReportPagesInFlight = 4
 )
 
 // runReports sums all balances again and again. The report that is running when the mix ends finishes unpaced, so
@@ -38,26 +44,36 @@ func (r *runner) runReport(ctx context.Context) error {
 		return err
 	}
 	defer snapshot.Close()
-	var balanceSum int64
-	for startID := int64(0); startID < record.WalletCount; {
-		remainingCount := record.WalletCount - startID
-		pageSize := min(r.waitForReportBudget(ctx, min(minReportPageSize, remainingCount)), remainingCount)
-		keys := newBalanceKeys(startID, startID+pageSize)
-		values, err := readPage(ctx, snapshot, keys)
-		if err != nil {
-			return err
-		}
-		for index, key := range keys {
-			balanceSum += r.checkBalance(snapshot, startID+int64(index), values[string(key)])
-		}
-		startID += pageSize
+	var balanceSum atomic.Int64
+	pages, pageContext := errgroup.WithContext(ctx)
+	pages.SetLimit(maxReportPagesInFlight)
+	for nextID := int64(0); nextID < record.WalletCount && pageContext.Err() == nil; {
+		startID, remainingCount := nextID, record.WalletCount-nextID
+		pageSize := min(r.waitForReportBudget(pageContext, min(minReportPageSize, remainingCount)), remainingCount)
+		nextID += pageSize
 		if r.recorder.getElapsed() < r.recorder.measureEnd {
 			r.reportWalletCount.Add(pageSize)
 		}
+		pages.Go(func() error {
+			keys := newBalanceKeys(startID, startID+pageSize)
+			values, err := readPage(pageContext, snapshot, keys)
+			if err != nil {
+				return err
+			}
+			var pageSum int64
+			for index, key := range keys {
+				pageSum += r.checkBalance(snapshot, startID+int64(index), values[string(key)])
+			}
+			balanceSum.Add(pageSum)
+			return nil
+		})
+	}
+	if err := cmp.Or(pages.Wait(), ctx.Err()); err != nil {
+		return err
 	}
 	r.reportCount.Add(1)
-	if expected := record.getTotalBalance(); balanceSum != expected {
-		r.violations.addMessage("wrong report: read_ts=%d sum=%d: expected %d", snapshot.GetTimestamp(), balanceSum, expected)
+	if expected := record.getTotalBalance(); balanceSum.Load() != expected {
+		r.violations.addMessage("wrong report: read_ts=%d sum=%d: expected %d", snapshot.GetTimestamp(), balanceSum.Load(), expected)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ const deepScanWorkerCount = 128
 //
 // Every instance pays the merchants and debits the cashback wallet, whose ledgers are long, so only the instance in whose
 // share they lie checks those. It also checks the whole history of some merchants: about one row for each wallet.
+// After a run that names most wallets, several times each, every instance checks all wallets of its share instead.
 func (r *runner) scanActiveWallets(ctx context.Context, reader client.Reader, record dataset) error {
 	isNamed := make([]uint64, record.WalletCount/64+1)
 	for sequence := range r.history.transferCount.Load() {
@@ -23,8 +24,10 @@ func (r *runner) scanActiveWallets(ctx context.Context, reader client.Reader, re
 		isNamed[t.payeeID/64] |= 1 << (t.payeeID % 64)
 	}
 	shareStartID, shareEndID := r.getWalletShare(record)
+	offeredCount := r.config.Rate * float64(r.config.InstanceCount) * (r.config.Warmup + r.config.Duration).Seconds()
+	isLongRun := offeredCount >= float64(record.WalletCount) // From the flags, so that all instances agree.
 	isSelected := func(walletID int64) bool {
-		if walletID%walletsPerMerchant == 0 || walletID == r.generator.cashbackID {
+		if isLongRun || walletID%walletsPerMerchant == 0 || walletID == r.generator.cashbackID {
 			return walletID >= shareStartID && walletID < shareEndID
 		}
 		return isNamed[walletID/64]&(1<<(walletID%64)) != 0

@@ -110,6 +110,7 @@ func TestTokenResolvesAfterAnOutageLongerThanTheRetention(t *testing.T) {
 
 func TestTokenOfASlowBatchResolvesForOneRetention(t *testing.T) {
 	runWithTokenRetention(t, func(f *fixture) {
+		f.disableFastPath()
 		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
 			return simnet.Action{Drop: frame.Method == transport.MethodExecuteBatch || frame.Method == transport.MethodResolveBatch}
 		})
@@ -126,6 +127,7 @@ func TestTokenOfASlowBatchResolvesForOneRetention(t *testing.T) {
 
 func TestTokenOfABatchThatOutlastsTheRetentionResolves(t *testing.T) {
 	runWithTokenRetention(t, func(f *fixture) {
+		f.disableFastPath()
 		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
 			return simnet.Action{Drop: frame.Method == transport.MethodExecuteBatch || frame.Method == transport.MethodResolveBatch}
 		})

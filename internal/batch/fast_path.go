@@ -33,6 +33,14 @@ const (
 // ErrFallback reports that the fast path was not tried or had no effect.
 var ErrFallback = errors.New("the batch cannot take the fast path")
 
+// errStaleRoute ends an attempt without effect that a store has redirected.
+var errStaleRoute = errors.New("a route of the batch is stale")
+
+// IsStaleRoute reports whether a store has redirected a request with err.
+func IsStaleRoute(err error) bool {
+	return kv.HasCode(err, pb.Code_CODE_NOT_LEADER) || kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH)
+}
+
 // IsSmall reports whether operations are within MaxFastOperationCount and MaxFastSize. A sequenced insert has two keys, and so
 // counts twice.
 func IsSmall(operations []*pb.BatchOperation) bool {
@@ -79,41 +87,54 @@ func (m *wasteMeter) admitAttempt() bool {
 // fastAttempt is one attempt of a batch on the fast path.
 type fastAttempt struct {
 	coordinator.OperationsTransaction
-	operations   []*pb.BatchOperation
-	rangeIndexes [MaxFastOperationCount]uint8 // For each operation, its index in Ranges.
+	operations      []*pb.BatchOperation
+	rangeIndexes    []uint8 // For each operation, its index in Ranges.
+	rangeIndexArray [MaxFastOperationCount]uint8
 }
 
-// newFastAttempt groups operations by range. The range of busiestKey commits last. It returns nil if a range is not cached or has just
-// failed, if an operation needs several ranges, if the attempt would probably be rejected, or if isHot and busiestKey cannot be queued.
+// newFastAttempt makes the range of busiestKey commit last. It returns nil if groupOperations fails, if the attempt would probably be
+// rejected, or if isHot and busiestKey cannot be queued.
 func (s *Sender) newFastAttempt(operations []*pb.BatchOperation, busiestKey []byte, isHot bool) *fastAttempt {
-	routes := append(make([]*routing.Route, 0, MaxFastOperationCount), s.connection.Router.GetCachedRoute(busiestKey))
-	if !s.connection.Coordinator.CanCommitOperations(routes[0]) {
+	route := s.connection.Router.GetCachedRoute(busiestKey)
+	if !s.connection.Coordinator.CanCommitOperations(route) {
 		return nil
 	}
-	primaryKey, queuedKey := selectPrimaryBeside(busiestKey, routes[0].Range, operations), busiestKey
+	primaryKey, queuedKey := selectPrimaryBeside(busiestKey, route.Range, operations), busiestKey
 	if primaryKey == nil {
 		primaryKey, queuedKey = busiestKey, nil
 	}
 	if isHot && queuedKey == nil || s.recentWrites.containsAnyKey(operations, queuedKey) || !s.waste.admitAttempt() {
 		return nil
 	}
-	var routeIndexes [MaxFastOperationCount]int
-	for index, operation := range operations {
-		// The first route that contains a key gets all of its operations, even if the cache changes meanwhile.
-		routeIndexes[index] = slices.IndexFunc(routes, func(route *routing.Route) bool { return kv.ContainsKey(route.Range, operation.Key) })
-		if routeIndexes[index] < 0 {
-			route := s.connection.Router.GetCachedRoute(operation.Key)
-			if route == nil || route.HasFailed() {
-				return nil
-			}
-			routeIndexes[index], routes = len(routes), append(routes, route)
-		}
-	}
-	if !areSequencesLocal(operations, routeIndexes[:], routes) {
+	a := &fastAttempt{operations: operations}
+	if a.PrimaryKey, a.HoldStartTS = primaryKey, s.HoldBatchID; !a.groupOperations(s.connection.Router, route, queuedKey) {
 		return nil
 	}
-	a := &fastAttempt{operations: operations}
-	a.PrimaryKey, a.HoldStartTS, a.Ranges = primaryKey, s.HoldBatchID, make([]coordinator.RangeOperations, len(routes))
+	return a
+}
+
+// groupOperations sets Ranges, of which primaryRoute is the last. queuedKey may be nil. It returns false if a range is not cached or has
+// just failed, or if an operation needs several ranges.
+func (a *fastAttempt) groupOperations(router *routing.Router, primaryRoute *routing.Route, queuedKey []byte) bool {
+	operations, routes := a.operations, append(make([]*routing.Route, 0, MaxFastOperationCount), primaryRoute)
+	routeIndexes := make([]int, 0, MaxFastOperationCount)
+	for _, operation := range operations {
+		// The first route that contains a key gets all of its operations, even if the cache changes meanwhile.
+		routeIndex := slices.IndexFunc(routes, func(route *routing.Route) bool { return kv.ContainsKey(route.Range, operation.Key) })
+		if routeIndex < 0 {
+			route := router.GetCachedRoute(operation.Key)
+			if route == nil || route.HasFailed() {
+				return false
+			}
+			routeIndex, routes = len(routes), append(routes, route)
+		}
+		routeIndexes = append(routeIndexes, routeIndex)
+	}
+	if !areSequencesLocal(operations, routeIndexes, routes) {
+		return false
+	}
+	a.Ranges = make([]coordinator.RangeOperations, len(routes))
+	a.rangeIndexes = slices.Grow(a.rangeIndexArray[:0], len(operations))[:len(operations)]
 	grouped, values := make([]*pb.BatchOperation, 0, len(operations)), make([][]byte, len(operations))
 	for routeIndex, route := range routes {
 		rangeIndex, start := len(routes)-1-routeIndex, len(grouped)
@@ -122,8 +143,8 @@ func (s *Sender) newFastAttempt(operations []*pb.BatchOperation, busiestKey []by
 				continue
 			}
 			if len(operation.ResultIndexes) > 0 {
-				if operation = renumberResults(operations, index, routeIndexes[:]); operation == nil {
-					return nil
+				if operation = renumberResults(operations, index, routeIndexes); operation == nil {
+					return false
 				}
 			}
 			grouped, a.rangeIndexes[index] = append(grouped, operation), uint8(rangeIndex)
@@ -135,15 +156,29 @@ func (s *Sender) newFastAttempt(operations []*pb.BatchOperation, busiestKey []by
 			r.Request.QueuedOperationNumber = uint32(1 + slices.IndexFunc(r.Request.Operations, isQueued))
 		}
 	}
-	return a
+	return true
 }
 
-// SendOnFastPath makes one attempt of the non-empty request.Operations, and sets request.BatchId. Its results are those of
-// SendBatch, or ErrFallback, or the CODE_OVERLOADED of a store.
-func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) (err error) {
-	if s.isFastPathDisabled || request.IsLowPriority || !IsSmall(request.Operations) {
+func (s *Sender) mayUseFastPath(request *pb.ExecuteBatchRequest) bool {
+	return !s.isFastPathDisabled && !request.IsLowPriority && IsSmall(request.Operations)
+}
+
+// SendOnFastPath tries the non-empty request.Operations, and sets request.BatchId. Its results are those of SendBatch, or ErrFallback,
+// or the CODE_OVERLOADED of a store. It repeats an attempt that had a stale route. After a change of a hot key's leader, all batches in
+// flight would otherwise go to its home, and stop its rounds.
+func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
+	if !s.mayUseFastPath(request) {
 		return ErrFallback
 	}
+	for range 1 + immediateRetryCount {
+		if err := s.sendFastAttempt(ctx, request, response); err != errStaleRoute { //nolint:errorlint // Never wrapped.
+			return err
+		}
+	}
+	return ErrFallback
+}
+
+func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) (err error) {
 	busiestIndex, isHot := int(request.HomeIndex), request.HomeRank > 0
 	if !isHot {
 		busiestIndex = selectBusiestOperation(request.Operations)
@@ -175,9 +210,25 @@ func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchReq
 		return ctx.Err()
 	case kv.HasCode(err, pb.Code_CODE_OVERLOADED) && !kv.ConvertError(err).IsQueueFull:
 		return err
+	case IsStaleRoute(err):
+		return errStaleRoute
 	}
 	s.waste.recordSample(true)
+	if partnerIndex := a.findRejectedOperation(); isHot && partnerIndex >= 0 && kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) {
+		return s.sendToPartner(ctx, request, response, partnerIndex)
+	}
 	return ErrFallback
+}
+
+// findRejectedOperation returns the index of the likeliest busy operation in the secondary ranges that were not evaluated, or -1.
+func (a *fastAttempt) findRejectedOperation() (rejectedIndex int) {
+	rejectedIndex = -1
+	for index, rangeIndex := range a.rangeIndexes {
+		if int(rangeIndex) < len(a.Ranges)-1 && !a.Ranges[rangeIndex].IsEvaluated && (rejectedIndex < 0 || isAddition(a.operations[index].Kind)) {
+			rejectedIndex = index
+		}
+	}
+	return rejectedIndex
 }
 
 // collectValues sets response for a commit at commitTS. The values are unknown if the outcome had to be resolved.
@@ -186,17 +237,16 @@ func (a *fastAttempt) collectValues(commitTS kv.Timestamp, response *pb.ExecuteB
 		response.Values = nil
 		return
 	}
-	var counts [MaxFastOperationCount]int
-	for _, rangeIndex := range a.rangeIndexes[:len(a.operations)] {
-		response.Values = append(response.Values, a.Ranges[rangeIndex].Response.Values[counts[rangeIndex]])
-		counts[rangeIndex]++
+	for _, rangeIndex := range a.rangeIndexes {
+		remaining := &a.Ranges[rangeIndex].Response.Values
+		response.Values, *remaining = append(response.Values, (*remaining)[0]), (*remaining)[1:]
 	}
 }
 
 // collectFailure sets response and returns true if an operation has failed, and every earlier one is known to succeed.
 func (a *fastAttempt) collectFailure(response *pb.ExecuteBatchResponse) bool {
 	var counts [MaxFastOperationCount]uint32
-	for index, rangeIndex := range a.rangeIndexes[:len(a.operations)] {
+	for index, rangeIndex := range a.rangeIndexes {
 		r := &a.Ranges[rangeIndex]
 		if !r.IsEvaluated && !isBlindWrite(a.operations[index].Kind) {
 			return false

@@ -20,6 +20,8 @@ const (
 	minBusyCommitCount = 8
 	// maxProbeDelay is how long locked secondaries wait for the response to a probe.
 	maxProbeDelay = 200 * time.Millisecond
+	// maxConfirmationDelay is that limit for ConfirmLeader, whose caller holds no key yet.
+	maxConfirmationDelay = 500 * time.Millisecond
 )
 
 // leaderProbe is a status request that takes no latch, writes nothing and is confirmed by a quorum.
@@ -59,6 +61,14 @@ func (p *leaderProbe) isLeaderConfirmed(ctx context.Context) bool {
 	case <-ctx.Done():
 	}
 	return false
+}
+
+// ConfirmLeader returns nil once a quorum has confirmed the leader of primaryKey. issuedTS is any recent timestamp of the oracle.
+func (c *Coordinator) ConfirmLeader(ctx context.Context, primaryKey []byte, issuedTS kv.Timestamp) error {
+	ctx, cancel := context.WithTimeout(ctx, maxConfirmationDelay)
+	defer cancel()
+	request := &pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: issuedTS, ReadTs: issuedTS}
+	return c.router.Send(ctx, &routing.Call{Method: transport.MethodCheckStatus, Request: request, Response: new(pb.CheckStatusResponse), Key: primaryKey})
 }
 
 // commitProgress tracks the one-phase commits that are in flight to one range.

@@ -26,6 +26,9 @@ type OperationsTransaction struct {
 	StartTS    kv.Timestamp
 	PrimaryKey []byte
 	Ranges     []RangeOperations // The last holds PrimaryKey. A response may arrive after CommitOperations has returned.
+	// ReservationOwner and BatchIDs are set by a store that merges batches. It has admitted them, and has called ConfirmLeader.
+	ReservationOwner uint64
+	BatchIDs         []kv.Timestamp
 	// HoldStartTS holds back GC at StartTS while an unknown outcome is resolved.
 	HoldStartTS func(startTS kv.Timestamp) (releaseHold func())
 	// ReleaseHold is the result of HoldStartTS if CommitOperations returns CODE_OUTCOME_UNKNOWN. The caller calls it.
@@ -46,12 +49,13 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 	for index := range t.Ranges {
 		request := &t.Ranges[index].Request
 		request.StartTs, request.PrimaryKey, request.LockTtlMs = t.StartTS, t.PrimaryKey, lockTTLMS
-		request.IsFirstStep = index < max(len(secondaries), 1)
+		request.IsFirstStep, request.ReservationOwner = index < max(len(secondaries), 1) && t.BatchIDs == nil, t.ReservationOwner
 	}
+	primary.Request.BatchIds = t.BatchIDs
 	c.onePhaseCount.Add(1)
 	defer c.onePhaseCount.Add(-1)
 	var probe *leaderProbe
-	if len(secondaries) > 0 {
+	if len(secondaries) > 0 && t.BatchIDs == nil {
 		probe = c.startLeaderProbe(ctx, primary.Route, t.PrimaryKey, t.StartTS)
 	}
 	lockedKeys, isLocked, err := c.prewriteOperations(ctx, t.StartTS, secondaries)

@@ -187,7 +187,7 @@ func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) erro
 			continue
 		}
 		r.commits = append(r.commits, mvcc.OnePhaseCommit{Request: &c.prewrite, PrewriteSize: len(effects.Data) - startOffset})
-		value = queuedValue{c.valueArray[c.queuedIndex], uncommittedTS}
+		value = queuedValue{c.values[c.queuedIndex], uncommittedTS}
 	}
 	if len(r.commits) == 0 && needsConfirmation {
 		return nil

@@ -29,6 +29,7 @@ type operationsCall struct {
 	isPrimary bool
 	plan      batch.Plan
 	keys      [][]byte
+	values    []batch.Value // For each of keys.
 	prewrite  pb.PrewriteRequest
 	rows      sequencedRows
 
@@ -91,14 +92,15 @@ func (s *store) executeOperations(
 		s.statistics.waits.recordFastPath(err)
 	}()
 	c.store, c.request, c.response, c.isPrimary = s, request, response, isPrimary
-	if !batch.IsSmall(request.Operations) {
+	if !batch.IsSmall(request.Operations) && (request.ReservationOwner == 0 || !batch.IsMergeable(request.Operations)) {
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "request has %d operations: the limits are %d operations and %d bytes",
 			len(request.Operations), batch.MaxFastOperationCount, batch.MaxFastSize)
 	}
 	if c.plan, err = batch.BuildPlan(request.Operations, c.planKeyArray[:0], c.keyIndexArray[:0]); err != nil {
 		return err
 	}
-	c.plan.MaxAppendedSize, c.keys = batch.MaxFastSize, c.keyArray[:len(c.plan.Keys)]
+	c.plan.MaxAppendedSize = batch.MaxFastSize
+	c.keys, c.values = resizeArray(c.keyArray[:], len(c.plan.Keys)), resizeArray(c.valueArray[:], len(c.plan.Keys))
 	for index, key := range c.plan.Keys {
 		c.keys[index] = key.Key
 	}
@@ -121,6 +123,9 @@ func (s *store) executeOperations(
 	}
 	return err
 }
+
+// resizeArray returns a slice of length count, in array if that suffices.
+func resizeArray[T any](array []T, count int) []T { return slices.Grow(array[:0], count)[:count] }
 
 // executeAlone is executeWrite for a request without a queued key. An evaluation that a change of the view has voided still holds the
 // latches of its sequenced rows. The next one must not wait for its counters with them, behind a writer of both.
@@ -150,6 +155,9 @@ func (c *operationsCall) findQueuedKey() error {
 	}
 	c.queuedIndex = c.plan.KeyIndexes[number-1]
 	c.queuedHash = reservation.HashKey(c.getQueuedKey())
+	if c.request.HasHotPartner { // The anchor of a pair identifies its partner.
+		c.ranks.RecordPartner(c.queuedHash, reservation.HashKey(c.request.PrimaryKey))
+	}
 	_, err := c.findLeader(c.getCallContext(), c.keys...)
 	return err
 }
@@ -166,6 +174,9 @@ func (c *operationsCall) getQueuedKey() []byte {
 // primary's range takes no lasting lock, and the secondaries are already locked, so it rejects only a key that is also in use.
 func (c *operationsCall) isKeyHot(key []byte) bool {
 	hash := reservation.HashKey(key)
+	if owner := c.request.ReservationOwner; owner != 0 && c.reservations.IsHolder(hash, owner) {
+		return false
+	}
 	if !c.isPrimary {
 		return c.ranks.GetRank(hash) > 0
 	}
@@ -198,7 +209,7 @@ func (c *operationsCall) evaluatePrewrite(view *rangeView, effects *mvcc.Effects
 	if err := view.checkRestoreWrite(false); err != nil {
 		return err
 	}
-	values := c.valueArray[:len(c.keys)]
+	values := c.values
 	if err := c.readValues(view, values); err != nil {
 		return err
 	}
@@ -232,11 +243,11 @@ func (c *operationsCall) evaluatePrewrite(view *rangeView, effects *mvcc.Effects
 		return c.rejectKey(lock.Key)
 	}
 	// Garbage collection may have removed the records that would have rejected this request.
-	if err := c.checkSafePoint(c.request.StartTs); err != nil {
+	if err := c.checkSafePoint(getOldestTimestamp(&c.prewrite)); err != nil {
 		return err
 	}
 	for index := range keys {
-		if index != c.queuedIndex && c.findForeignReservation(keys[index:index+1], 0).key != nil {
+		if index != c.queuedIndex && c.findForeignReservation(keys[index:index+1], c.request.ReservationOwner).key != nil {
 			return c.rejectKey(keys[index])
 		}
 	}
@@ -280,9 +291,10 @@ func (c *operationsCall) readValues(view *rangeView, values []batch.Value) error
 func (c *operationsCall) buildPrewrite(values []batch.Value) (keys [][]byte, size int) {
 	prewrite := &c.prewrite
 	prewrite.StartTs, prewrite.PrimaryKey, prewrite.LockTtlMs = c.request.StartTs, c.request.PrimaryKey, c.request.LockTtlMs
-	prewrite.IsLeaderTimed, prewrite.Mutations = true, c.pointerArray[:len(values)]
+	prewrite.IsLeaderTimed, prewrite.BatchIds, prewrite.Mutations = true, c.request.BatchIds, resizeArray(c.pointerArray[:], len(values))
+	mutations := resizeArray(c.mutationArray[:], len(values)+len(c.plan.Rows))
 	for index, key := range c.plan.Keys {
-		mutation := &c.mutationArray[index]
+		mutation := &mutations[index]
 		mutation.Key, mutation.Kind, mutation.Value = key.Key, batch.GetMutationKind(key.IsWritten, values[index]), nil
 		if key.IsWritten {
 			mutation.Value = values[index].Bytes
@@ -292,7 +304,7 @@ func (c *operationsCall) buildPrewrite(values []batch.Value) (keys [][]byte, siz
 	}
 	keys = c.keys
 	for _, row := range c.plan.Rows {
-		mutation := &c.mutationArray[len(keys)]
+		mutation := &mutations[len(keys)]
 		mutation.Key, mutation.Kind, mutation.Value = row.Key, pb.MutationKind_MUTATION_KIND_PUT, row.Value
 		keys, prewrite.Mutations = append(keys, row.Key), append(prewrite.Mutations, mutation)
 		size += len(row.Key) + len(row.Value)

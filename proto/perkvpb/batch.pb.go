@@ -246,8 +246,11 @@ type ExecuteBatchRequest struct {
 	// group, which takes a lock record on it and leaves its value unchanged.
 	SharedHomeKey []byte `protobuf:"bytes,7,opt,name=shared_home_key,json=sharedHomeKey,proto3" json:"shared_home_key,omitempty"`
 	IsLowPriority bool   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// 0, or 1 + the index of an operation on a busy key, whose leader receives the request. That store commits it on the fast path, with
+	// the key at home_index as the queued key and shared_home_key as the primary. A failure with CODE_WRITE_CONFLICT leaves it to its home.
+	PartnerOperationNumber uint32 `protobuf:"varint,320,opt,name=partner_operation_number,json=partnerOperationNumber,proto3" json:"partner_operation_number,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ExecuteBatchRequest) Reset() {
@@ -334,6 +337,13 @@ func (x *ExecuteBatchRequest) GetIsLowPriority() bool {
 		return x.IsLowPriority
 	}
 	return false
+}
+
+func (x *ExecuteBatchRequest) GetPartnerOperationNumber() uint32 {
+	if x != nil {
+		return x.PartnerOperationNumber
+	}
+	return 0
 }
 
 // ExecuteBatchResponse has one of commit_ts, failure and is_redirected.
@@ -473,8 +483,12 @@ type OperationsRequest struct {
 	// Only for MethodCommitOperations: 0, or 1 + the index of an operation whose key is not primary_key. The request waits its turn on
 	// that key, which may be hot or have a commit above start_ts. It has no sequenced insert.
 	QueuedOperationNumber uint32 `protobuf:"varint,210,opt,name=queued_operation_number,json=queuedOperationNumber,proto3" json:"queued_operation_number,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The next three fields are set by a store that has merged the batches of a pair. Its request may have up to 256 operations.
+	ReservationOwner uint64   `protobuf:"fixed64,320,opt,name=reservation_owner,json=reservationOwner,proto3" json:"reservation_owner,omitempty"` // A key that this owner has reserved may be hot.
+	BatchIds         []uint64 `protobuf:"fixed64,321,rep,packed,name=batch_ids,json=batchIds,proto3" json:"batch_ids,omitempty"`                  // Only for MethodCommitOperations. See PrewriteRequest.
+	HasHotPartner    bool     `protobuf:"varint,322,opt,name=has_hot_partner,json=hasHotPartner,proto3" json:"has_hot_partner,omitempty"`         // The reserved key is hot, which raises the rank of the queued key.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OperationsRequest) Reset() {
@@ -547,6 +561,27 @@ func (x *OperationsRequest) GetQueuedOperationNumber() uint32 {
 		return x.QueuedOperationNumber
 	}
 	return 0
+}
+
+func (x *OperationsRequest) GetReservationOwner() uint64 {
+	if x != nil {
+		return x.ReservationOwner
+	}
+	return 0
+}
+
+func (x *OperationsRequest) GetBatchIds() []uint64 {
+	if x != nil {
+		return x.BatchIds
+	}
+	return nil
+}
+
+func (x *OperationsRequest) GetHasHotPartner() bool {
+	if x != nil {
+		return x.HasHotPartner
+	}
+	return false
 }
 
 type FailedOperation struct {
@@ -1122,7 +1157,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\aminimum\x18\x05 \x01(\x12R\aminimum\x12\x1e\n" +
 	"\n" +
 	"key_prefix\x18\xd7\x01 \x01(\fR\tkeyPrefix\x12&\n" +
-	"\x0eresult_indexes\x18\xd8\x01 \x03(\x03R\rresultIndexes\"\xbb\x02\n" +
+	"\x0eresult_indexes\x18\xd8\x01 \x03(\x03R\rresultIndexes\"\xf6\x02\n" +
 	"\x13ExecuteBatchRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12=\n" +
 	"\n" +
@@ -1134,7 +1169,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\bpriority\x18\x05 \x01(\x06R\bpriority\x12!\n" +
 	"\fmay_redirect\x18\x06 \x01(\bR\vmayRedirect\x12&\n" +
 	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\x12'\n" +
-	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\x90\x03\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x129\n" +
+	"\x18partner_operation_number\x18\xc0\x02 \x01(\rR\x16partnerOperationNumber\"\x90\x03\n" +
 	"\x14ExecuteBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x06R\bcommitTs\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x16\n" +
@@ -1146,7 +1182,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\vqueue_index\x18\xd3\x01 \x01(\rR\n" +
 	"queueIndex\x12'\n" +
 	"\x0fqueued_key_rank\x18\xd4\x01 \x01(\rR\rqueuedKeyRank\x12&\n" +
-	"\x0eis_overlapping\x18\xd2\x01 \x01(\bR\risOverlapping\"\x8b\x02\n" +
+	"\x0eis_overlapping\x18\xd2\x01 \x01(\bR\risOverlapping\"\x80\x03\n" +
 	"\x11OperationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x06R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1156,7 +1192,10 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"operations\x12\x1e\n" +
 	"\vlock_ttl_ms\x18\x04 \x01(\rR\tlockTtlMs\x12\"\n" +
 	"\ris_first_step\x18\x05 \x01(\bR\visFirstStep\x127\n" +
-	"\x17queued_operation_number\x18\xd2\x01 \x01(\rR\x15queuedOperationNumber\"y\n" +
+	"\x17queued_operation_number\x18\xd2\x01 \x01(\rR\x15queuedOperationNumber\x12,\n" +
+	"\x11reservation_owner\x18\xc0\x02 \x01(\x06R\x10reservationOwner\x12\x1c\n" +
+	"\tbatch_ids\x18\xc1\x02 \x03(\x06R\bbatchIds\x12'\n" +
+	"\x0fhas_hot_partner\x18\xc2\x02 \x01(\bR\rhasHotPartner\"y\n" +
 	"\x0fFailedOperation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +

@@ -70,6 +70,7 @@ func (m *ExecuteBatchRequest) CloneVT() *ExecuteBatchRequest {
 	r.Priority = m.Priority
 	r.MayRedirect = m.MayRedirect
 	r.IsLowPriority = m.IsLowPriority
+	r.PartnerOperationNumber = m.PartnerOperationNumber
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*BatchOperation, len(rhs))
 		for k, v := range rhs {
@@ -140,6 +141,8 @@ func (m *OperationsRequest) CloneVT() *OperationsRequest {
 	r.LockTtlMs = m.LockTtlMs
 	r.IsFirstStep = m.IsFirstStep
 	r.QueuedOperationNumber = m.QueuedOperationNumber
+	r.ReservationOwner = m.ReservationOwner
+	r.HasHotPartner = m.HasHotPartner
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -151,6 +154,11 @@ func (m *OperationsRequest) CloneVT() *OperationsRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Operations = tmpContainer
+	}
+	if rhs := m.BatchIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.BatchIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -465,6 +473,9 @@ func (this *ExecuteBatchRequest) EqualVT(that *ExecuteBatchRequest) bool {
 	if this.IsLowPriority != that.IsLowPriority {
 		return false
 	}
+	if this.PartnerOperationNumber != that.PartnerOperationNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -569,6 +580,21 @@ func (this *OperationsRequest) EqualVT(that *OperationsRequest) bool {
 		return false
 	}
 	if this.QueuedOperationNumber != that.QueuedOperationNumber {
+		return false
+	}
+	if this.ReservationOwner != that.ReservationOwner {
+		return false
+	}
+	if len(this.BatchIds) != len(that.BatchIds) {
+		return false
+	}
+	for i, vx := range this.BatchIds {
+		vy := that.BatchIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HasHotPartner != that.HasHotPartner {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -964,6 +990,13 @@ func (m *ExecuteBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartnerOperationNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartnerOperationNumber))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsLowPriority {
 		i--
 		if m.IsLowPriority {
@@ -1188,6 +1221,37 @@ func (m *OperationsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasHotPartner {
+		i--
+		if m.HasHotPartner {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.BatchIds) > 0 {
+		for iNdEx := len(m.BatchIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BatchIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BatchIds)*8))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.ReservationOwner != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReservationOwner))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.QueuedOperationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedOperationNumber))
@@ -1832,6 +1896,9 @@ func (m *ExecuteBatchRequest) SizeVT() (n int) {
 	if m.IsLowPriority {
 		n += 3
 	}
+	if m.PartnerOperationNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartnerOperationNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1912,6 +1979,15 @@ func (m *OperationsRequest) SizeVT() (n int) {
 	}
 	if m.QueuedOperationNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedOperationNumber))
+	}
+	if m.ReservationOwner != 0 {
+		n += 10
+	}
+	if len(m.BatchIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.BatchIds)*8)) + len(m.BatchIds)*8
+	}
+	if m.HasHotPartner {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2597,6 +2673,25 @@ func (m *ExecuteBatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartnerOperationNumber", wireType)
+			}
+			m.PartnerOperationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartnerOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3122,6 +3217,88 @@ func (m *OperationsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservationOwner", wireType)
+			}
+			m.ReservationOwner = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReservationOwner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 321:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.BatchIds = append(m.BatchIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.BatchIds) == 0 {
+					m.BatchIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.BatchIds = append(m.BatchIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchIds", wireType)
+			}
+		case 322:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHotPartner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHotPartner = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4786,6 +4963,25 @@ func (m *ExecuteBatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartnerOperationNumber", wireType)
+			}
+			m.PartnerOperationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartnerOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5307,6 +5503,88 @@ func (m *OperationsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservationOwner", wireType)
+			}
+			m.ReservationOwner = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReservationOwner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 321:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.BatchIds = append(m.BatchIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.BatchIds) == 0 {
+					m.BatchIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.BatchIds = append(m.BatchIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchIds", wireType)
+			}
+		case 322:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHotPartner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHotPartner = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

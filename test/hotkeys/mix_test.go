@@ -158,6 +158,18 @@ func delayStores(ctx context.Context, cluster *testcluster.Cluster, stores []*te
 	}
 }
 
+// mustSpreadRanges splits the wallets into count ranges, and gives placement spreadDuration to move them.
+func mustSpreadRanges(t *testing.T, database *client.Client, count int, spreadDuration time.Duration) {
+	var splitKeys [][]byte
+	for index := 1; index < count; index++ {
+		splitKeys = append(splitKeys, fmt.Appendf(nil, "%08d", index*walletCount/count))
+	}
+	if err := database.SplitRanges(t.Context(), splitKeys); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(spreadDuration)
+}
+
 // runOnSlowNetwork calls test once the ranges are spread over the stores.
 func runOnSlowNetwork(t *testing.T, test func(t *testing.T, cluster *testcluster.Cluster, clients []*client.Client)) {
 	config := testcluster.Config{StoreCount: storeCount, SyncDelay: 300 * time.Microsecond}
@@ -166,14 +178,7 @@ func runOnSlowNetwork(t *testing.T, test func(t *testing.T, cluster *testcluster
 		for range clientCount {
 			clients = append(clients, cluster.MustNewClient(t))
 		}
-		var splitKeys [][]byte
-		for index := 1; index < rangeCount; index++ {
-			splitKeys = append(splitKeys, fmt.Appendf(nil, "%08d", index*walletCount/rangeCount))
-		}
-		if err := clients[0].SplitRanges(t.Context(), splitKeys); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(20 * time.Second) // Placement spreads the ranges.
+		mustSpreadRanges(t, clients[0], rangeCount, 20*time.Second)
 		cluster.Network.SetDefaultLink(simnet.Link{Latency: time.Millisecond, Jitter: *linkJitter})
 		test(t, cluster, clients)
 	})

@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,23 +21,28 @@ const (
 )
 
 // sendBursts sends batches that increment one counter at about the same time, so that they share the rounds of its queue, until ctx
-// ends. Each also inserts a row beside the counter and one in another range.
+// ends. Each also inserts a row beside the counter and one in another range. In an odd seed, every second burst also increments a counter in that
+// range, on the client that sends pairs.
 func (s *simulation) sendBursts(ctx context.Context) {
 	random := s.newRandom(streamQueuedCommits)
 	for burst := 0; retry.Sleep(ctx, drawDuration(random, 0, time.Second)) == nil; burst++ {
 		burstContext, cancel := context.WithTimeout(ctx, callTimeout)
-		s.checkBurst(burstContext, random, fmt.Sprintf("%04d/", burst))
+		s.checkBurst(burstContext, random, fmt.Sprintf("%04d/", burst), s.seed%2 == 1 && burst%2 == 1)
 		cancel()
 	}
 }
 
 // checkBurst requires that each snapshot has as many rows on both sides as the counter says, and that the snapshot of a commit
 // has at least the value that its batch returned. It checks nothing where a fault prevents a write or a read.
-func (s *simulation) checkBurst(ctx context.Context, random *rand.Rand, name string) {
+func (s *simulation) checkBurst(ctx context.Context, random *rand.Rand, name string, hasPartner bool) {
 	database, counterKey := s.clients[0], []byte("z/burst/"+name)
 	keys := [][]byte{counterKey}
 	for index := range burstBatchCount {
 		keys = append(keys, fmt.Append(nil, "a/burst/", name, index), fmt.Append(nil, string(counterKey), index))
+	}
+	partnerKey := []byte("a/burst/" + name)
+	if hasPartner {
+		database, keys = s.clients[2], append(keys, partnerKey)
 	}
 	checkSnapshot := func(minCount uint64, snapshot *client.Snapshot, err error) {
 		if err != nil {
@@ -42,6 +50,10 @@ func (s *simulation) checkBurst(ctx context.Context, random *rand.Rand, name str
 		}
 		defer snapshot.Close()
 		values, err := snapshot.GetValues(ctx, keys)
+		if partner := values[string(partnerKey)]; hasPartner && !bytes.Equal(partner, values[string(counterKey)]) {
+			s.t.Errorf("key=%q has value=%x at read_ts=%d: expected that of its pair, %x", partnerKey, partner, snapshot.GetTimestamp(), values[string(counterKey)])
+		}
+		delete(values, string(partnerKey))
 		var count uint64
 		if value, isFound := values[string(counterKey)]; isFound {
 			count = binary.BigEndian.Uint64(value)
@@ -58,8 +70,14 @@ func (s *simulation) checkBurst(ctx context.Context, random *rand.Rand, name str
 		writeDelay, readDelay := drawDuration(random, 0, 2*s.link.Latency+s.syncDelay), drawDuration(random, 0, 16*s.link.Latency+4*s.syncDelay)
 		calls.Go(func() {
 			time.Sleep(writeDelay)
-			result, err := database.ExecuteBatch(ctx,
-				client.InsertValue(keys[1+2*index], nil), client.AddInt64(counterKey, 1), client.SetValue(keys[2+2*index], nil))
+			operations := []client.Operation{client.InsertValue(keys[1+2*index], nil), client.AddInt64(counterKey, 1), client.SetValue(keys[2+2*index], nil)}
+			if hasPartner {
+				operations = slices.Insert(operations, 1, client.AddInt64(partnerKey, 1))
+			}
+			result, err := database.ExecuteBatch(ctx, operations...)
+			if errors.Is(err, client.ErrKeyExists) {
+				s.t.Errorf("the only batch with key=%q has failed with %v: expected no attempt after its commit", keys[1+2*index], err)
+			}
 			if err == nil && result.Values != nil {
 				snapshot, err := database.OpenSnapshotAt(ctx, result.CommitTS)
 				checkSnapshot(binary.BigEndian.Uint64(result.Values[1]), snapshot, err)

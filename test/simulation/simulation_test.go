@@ -224,6 +224,8 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 			ctx = batch.WithSharedHomes(ctx)
 		case index == 2 && s.seed%2 == 0:
 			ctx = batch.WithoutFastPath(ctx)
+		case index == 2:
+			ctx = batch.WithPairs(ctx, 0.75)
 		}
 		database, err := s.cluster.NewClient(ctx, getClientHost(index))
 		s.requireNoError("connect a client", err)

@@ -83,6 +83,7 @@ type Executor struct {
 	spares          pools
 	goroutines      sync.WaitGroup
 	shards          [homeShardCount]homeShard
+	pairs           pairTable
 	ids             idFilter
 	conflictingRows conflictingRows
 	minID           atomic.Uint64 // 0 until AdmitNewIDs has set it.
@@ -113,6 +114,14 @@ func (e *Executor) HasBatches() bool { return e.batchCount.Load() > 0 }
 func (e *Executor) ExecuteBatch(
 	ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse,
 ) error {
+	defer e.batchCount.Add(-1)
+	if e.batchCount.Add(1) > maxBatchCount {
+		return kv.NewError(pb.Code_CODE_OVERLOADED, "the store has too many batches: the limit is %d: retry later",
+			maxBatchCount)
+	}
+	if request.PartnerOperationNumber != 0 {
+		return e.executePair(ctx, request, response)
+	}
 	m := e.spares.acquireMember()
 	defer e.spares.releaseMember(m)
 	if err := m.initialize(request, response); err != nil {
@@ -120,11 +129,6 @@ func (e *Executor) ExecuteBatch(
 	}
 	if err := e.Host.CheckLeader(ctx, m.getHomeKey()); err != nil {
 		return err
-	}
-	defer e.batchCount.Add(-1)
-	if e.batchCount.Add(1) > maxBatchCount {
-		return kv.NewError(pb.Code_CODE_OVERLOADED, "the store has too many batches: the limit is %d: retry later",
-			maxBatchCount)
 	}
 	if m.priority = request.Priority; m.priority == 0 {
 		// Ids are fetched in advance, so they do not give the order of arrival.

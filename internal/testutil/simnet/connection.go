@@ -69,7 +69,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		}
 		wakeTime := c.readDeadline
 		if len(c.segments) > 0 && c.host.network.isReachableLocked(c.remote.host.name, c.host.name) {
-			arrivalTime := c.segments[0].arrivalTime
+			arrivalTime := c.host.delayByStall(c.segments[0].arrivalTime)
 			if !arrivalTime.After(time.Now()) {
 				return c.consumeSegmentsLocked(buffer)
 			}
@@ -159,7 +159,7 @@ func (c *connection) scheduleSegmentsLocked(data []byte) {
 	appendSegment := func(chunk []byte) {
 		c.remote.segments = append(c.remote.segments, segment{chunk, c.linkIdleTime, c.linkIdleTime.Add(link.Latency)})
 	}
-	if now := time.Now(); c.linkIdleTime.Before(now) {
+	if now := c.host.delayByStall(time.Now()); c.linkIdleTime.Before(now) {
 		c.linkIdleTime = now
 	}
 	if link.BytesPerSecond == 0 || data == nil {

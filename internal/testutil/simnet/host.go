@@ -23,11 +23,20 @@ func newOperationError(operation string, target address, err error) error {
 
 // host is one incarnation of a named host. It implements transport.Network.
 type host struct {
-	network   *Network
-	name      string
-	listeners map[string]*listener // By port.
-	isCrashed bool
-	isSilent  bool
+	stallEndTime time.Time
+	network      *Network
+	name         string
+	listeners    map[string]*listener // By port.
+	isCrashed    bool
+	isSilent     bool
+}
+
+// delayByStall returns the later of eventTime and the end of the host's stall.
+func (h *host) delayByStall(eventTime time.Time) time.Time {
+	if h.stallEndTime.After(eventTime) {
+		return h.stallEndTime
+	}
+	return eventTime
 }
 
 func (h *host) allocatePortLocked() string {

@@ -141,6 +141,14 @@ func (n *Network) PauseHost(name string) { n.applyChange(func() { n.paused[name]
 // ResumeHost reverts PauseHost.
 func (n *Network) ResumeHost(name string) { n.applyChange(func() { delete(n.paused, name) }) }
 
+// StallHost delays what name sends and receives until duration has passed, as when its CPUs are withheld. Unlike PauseHost, it wakes no
+// connection, so a large cluster can have hundreds of stalls in a second.
+func (n *Network) StallHost(name string, duration time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.hosts[name].stallEndTime = time.Now().Add(duration)
+}
+
 // ResetConnections fails both ends of every connection between two hosts, and discards the bytes in transit.
 func (n *Network) ResetConnections(first, second string) {
 	n.applyChange(func() {

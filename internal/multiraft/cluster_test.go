@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,9 +44,11 @@ type testCluster struct {
 
 // testNode outlives the crashes of its process.
 type testNode struct {
-	requiredPeerIDs  []kv.NodeID                 // If not nil, the peers of the next start, which a store would get from meta.
-	peerFences       map[kv.NodeID]*pb.PeerFence // The fences of requiredPeerIDs against the node.
-	beforeStart      func(*Host)                 // If not nil, it runs between the calls of AddGroup and Start.
+	requiredPeerIDs  []kv.NodeID                    // If not nil, the peers of the next start, which a store would get from meta.
+	peerFences       map[kv.NodeID]*pb.PeerFence    // The fences of requiredPeerIDs against the node.
+	returnedPeerID   kv.NodeID                      // The node counts this peer as lost, although it runs again.
+	fenceRecord      atomic.Pointer[pb.FenceRecord] // If not nil, it keeps the last update for the next start.
+	beforeStart      func(*Host)                    // If not nil, it runs between the calls of AddGroup and Start.
 	resumption       *pb.ResumptionRecord
 	minSnapshotIndex uint64 // The node refuses earlier snapshots, as a store does with UninitializedReplica.SplitIndex.
 
@@ -159,14 +162,18 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		IsFlushPremature:  p.node.isFlushPremature.Load,
 		IsPeerDispensable: func(nodeID kv.NodeID) bool { return c.lostNodeID.Load() == nodeID },
 		IsBusy:            n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
-		MayRelocateEntries: func() bool { return !c.isUnfinalized.Load() },
-		DecodeSplit:        c.decodeSplit, DiscardsConflicts: c.discardsConflicts, Resumption: n.resumption,
+		MayRelocateEntries:   func() bool { return !c.isUnfinalized.Load() },
+		MayExtendFenceRecord: func() bool { return !c.isUnfinalized.Load() },
+		DecodeSplit:          c.decodeSplit, DiscardsConflicts: c.discardsConflicts, Resumption: n.resumption,
 	}
 	if n.requiredPeerIDs != nil {
-		config.UpdateFences = func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {
-			response := &pb.UpdateFencesResponse{IsApplied: true, Record: &pb.FenceRecord{}}
+		config.UpdateFences = func(_ context.Context, request *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {
+			if n.fenceRecord.Load() != nil && request.Record != nil && !p.isCrashed.Load() {
+				n.fenceRecord.Store(request.Record.CloneVT())
+			}
+			response := &pb.UpdateFencesResponse{IsApplied: true, Record: cmp.Or(n.fenceRecord.Load(), &pb.FenceRecord{})}
 			for _, nodeID := range n.requiredPeerIDs {
-				if other := (&pb.StorePeer{NodeId: nodeID, Fence: n.peerFences[nodeID]}); nodeID == c.lostNodeID.Load() {
+				if other := (&pb.StorePeer{NodeId: nodeID, Fence: n.peerFences[nodeID]}); nodeID == c.lostNodeID.Load() || nodeID == n.returnedPeerID {
 					response.LostPeers = append(response.LostPeers, other)
 				} else {
 					response.Peers = append(response.Peers, other)

@@ -93,6 +93,7 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 		if isLost := index >= len(response.Peers); isLost {
 			result = peerResult{isSkipped: true, needsSubstitutes: result.isRequired}
 		}
+		result.wasLostBeforeRestart = slices.Contains(response.Record.GetLostRequiredNodeIds(), other.NodeId)
 		if h.openedPosition.Incarnation != 0 || response.Record.GetVersion() != 0 {
 			peers[other.NodeId] = result
 		}
@@ -279,6 +280,9 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 	record := &pb.FenceRecord{NodeId: h.config.NodeID, PendingNodeIds: state.pendingNodeIDs}
 	record.FloorNodeIds = slices.DeleteFunc(slices.Clone(state.pendingNodeIDs),
 		func(nodeID kv.NodeID) bool { return state.peers[nodeID].isRequired })
+	if h.mayExtendFenceRecord() {
+		record.LostRequiredNodeIds = state.lostRequiredNodeIDs
+	}
 	for _, nodeID := range slices.Sorted(maps.Keys(f.fences)) {
 		record.Fences = append(record.Fences, f.fences[nodeID])
 	}
@@ -311,6 +315,10 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 		}
 	}
 	return nil
+}
+
+func (h *Host) mayExtendFenceRecord() bool {
+	return h.config.MayExtendFenceRecord != nil && h.config.MayExtendFenceRecord()
 }
 
 // waitForAppendSyncs returns once every entry that was appended before the call is durable.

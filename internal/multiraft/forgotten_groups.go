@@ -116,8 +116,7 @@ func (s *checkState) hasForgottenGroup(result peerResult) bool {
 // as large. It may repeat a group.
 func (s *checkState) listForgottenGroups(result peerResult) iter.Seq[uint64] {
 	isForgotten := func(groupID uint64, membership *pb.Membership) bool {
-		return isLargeMembership(membership) && kv.FindReplica(membership, result.position.GetNodeId()) != 0 &&
-			!hasLargeMembership(result.ends[groupID])
+		return isLargeMembershipWith(membership, result.position.GetNodeId()) && !hasLargeMembership(result.ends[groupID])
 	}
 	return func(yield func(uint64) bool) {
 		for groupID, voters := range s.reportedVoters {

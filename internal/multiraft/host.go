@@ -62,8 +62,8 @@ type Config struct {
 	UpdateFences func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error)
 	// StopRecord is the result of GetStopRecord on the node's previous host, or nil. It requires UpdateFences.
 	StopRecord *pb.StopRecord
-	// MayNameFenceWriter reports whether a FenceRecord may have a WriterNonce. Nil means false.
-	MayNameFenceWriter func() bool
+	// MayExtendFenceRecord reports whether a FenceRecord may have a WriterNonce and LostRequiredNodeIds. Nil means false.
+	MayExtendFenceRecord func() bool
 	// MayRelocateEntries reports whether the log may contain relocation records. Nil means false.
 	MayRelocateEntries func() bool
 	// DiscardsConflicts is for an application that acknowledges no entry that a leader could lack. A replica whose

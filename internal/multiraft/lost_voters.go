@@ -18,6 +18,10 @@ import (
 //     between the node and such a replica proves nothing of the entries that the lost peer sent to both.
 //  3. That loss outdates the earlier answers, because the lost peer may have completed a commit after them.
 //  4. After such a loss, a candidate gets no vote until a response has named its large membership, which may include the lost peer.
+//     That holds for a candidate that was lost itself, and has returned.
+//  5. A membership that a lost peer has named stays known, although its log ends do not.
+//  6. The FenceRecord keeps such a loss until the peer has returned and answered. A later process upholds invariants 2 and 4 for the
+//     groups that its disk does not list as large. The replicas of the others have stayed pending.
 
 // skipComparison ends the comparison with the lost or dispensable peer, whose state is result.
 func (p *peer) skipComparison(result peerResult) {
@@ -29,19 +33,41 @@ func (p *peer) skipComparison(result peerResult) {
 		if h.fencer != nil { // Otherwise the evidence for IsPeerDispensable covers each acknowledged entry.
 			result.needsSubstitutes = previousState.peers[p.nodeID].isRequired && slices.Contains(previousState.pendingNodeIDs, p.nodeID)
 			if result.needsSubstitutes || len(result.provisionalEnds) > 0 {
-				result.ends = nil
+				result.ends, result.endsOfLostPeer = nil, result.ends
 			}
 		}
 		result.isRequired, result.isSkipped = false, true
 		result.floors, result.provisionalEnds, result.unadoptedTerms = nil, nil, nil
 		if result.needsSubstitutes {
 			result.lossRound = state.round + 1
-			state.outdateAnswersBeforeLoss(p.nodeID, result.lossRound) // The ends that result omits may name a group.
 		}
 		state.peers[p.nodeID] = result
 	})
-	h.repeatOutdatedQueries()
-	h.queryNewlyRequiredPeers(previousState)
+	h.resumeQueries(previousState)
+}
+
+// queryMembershipsOnRequest replaces compareLogs for a skipped peer, which may return as a candidate or a leader. It stays unknown.
+func (p *peer) queryMembershipsOnRequest() {
+	for h := p.host; h.fencer != nil && p.waitForQueryTimer(nil); {
+		if !p.hasQueryRequest.Swap(false) {
+			continue
+		}
+		response := p.queryPosition()
+		if response == nil {
+			continue
+		}
+		ends := indexLogEnds(response.LogEnds)
+		voters := h.listReportedVoters(ends)
+		var previousState *checkState
+		h.peerCheck.updateState(func(state *checkState) {
+			previousState = h.peerCheck.state.Load()
+			result := state.peers[p.nodeID]
+			result.endsOfLostPeer = ends
+			state.peers[p.nodeID] = result
+			state.mergeReportedVoters(voters)
+		})
+		h.resumeQueries(previousState)
+	}
 }
 
 // outdateAnswersBeforeLoss upholds invariant 3. It starts a round for the large groups of lostID that have had none since lossRound.
@@ -58,11 +84,14 @@ func (s *checkState) outdateAnswersBeforeLoss(lostID kv.NodeID, lossRound uint64
 // requireSubstitutes upholds invariants 2 and 3. Each update repeats it, since only an answer may name a group that the disk has forgotten.
 func (s *checkState) requireSubstitutes() {
 	for lostID, lost := range s.peers {
-		if !lost.needsSubstitutes {
+		if !lost.needsSubstitutes && !lost.wasLostBeforeRestart {
 			continue
 		}
 		s.outdateAnswersBeforeLoss(lostID, lost.lossRound)
-		for _, membership := range s.listLargeGroups(lostID) {
+		for groupID, membership := range s.listLargeGroups(lostID) {
+			if !lost.needsSubstitutes && isLargeMembershipWith(s.startupGroups[groupID].membership, lostID) {
+				continue
+			}
 			for _, replicaID := range kv.ListReplicas(membership) {
 				if result, isQueried := s.peers[kv.GetNodeID(replicaID)]; isQueried && !result.isSkipped && !result.isRequired {
 					result.isRequired = true
@@ -75,23 +104,31 @@ func (s *checkState) requireSubstitutes() {
 
 // listLargeGroups yields the large groups that have a replica on nodeID, according to the disk or to an answer. It may repeat a group.
 func (s *checkState) listLargeGroups(nodeID kv.NodeID) iter.Seq2[uint64, *pb.Membership] {
-	isMatch := func(membership *pb.Membership) bool {
-		return isLargeMembership(membership) && kv.FindReplica(membership, nodeID) != 0
-	}
 	return func(yield func(uint64, *pb.Membership) bool) {
 		for groupID, group := range s.startupGroups {
-			if isMatch(group.membership) && !yield(groupID, group.membership) {
+			if isLargeMembershipWith(group.membership, nodeID) && !yield(groupID, group.membership) {
+				return
+			}
+		}
+		for groupID, voters := range s.reportedVoters { // The peer that has named them may have answered again, from an old disk.
+			if isLargeMembershipWith(voters.membership, nodeID) && !yield(groupID, voters.membership) {
 				return
 			}
 		}
 		for _, result := range s.peers {
-			for groupID, end := range result.ends {
-				if isMatch(end.Membership) && !yield(groupID, end.Membership) {
-					return
+			for _, ends := range [...]map[uint64]*pb.RaftLogEnd{result.ends, result.endsOfLostPeer} {
+				for groupID, end := range ends {
+					if isLargeMembershipWith(end.Membership, nodeID) && !yield(groupID, end.Membership) {
+						return
+					}
 				}
 			}
 		}
 	}
+}
+
+func isLargeMembershipWith(membership *pb.Membership, nodeID kv.NodeID) bool {
+	return isLargeMembership(membership) && kv.FindReplica(membership, nodeID) != 0
 }
 
 // queryNewlyRequiredPeers resumes the queries of every peer if a pending one has become required since previousState. The queries of a
@@ -115,16 +152,10 @@ func (h *Host) queryCandidateBesideLostPeer(groupID uint64, candidateID kv.NodeI
 	if membershipVersion <= state.startupGroups[groupID].membershipVersion {
 		return false // requireSubstitutes has seen that membership, and listReportedVoters would never report it.
 	}
-	if candidate, isQueried := state.peers[candidateID]; !isQueried || candidate.isSkipped {
+	// The log of a candidate that has joined since the start has every entry that the replica had acknowledged before.
+	if _, isQueried := state.peers[candidateID]; !isQueried || len(state.lostRequiredNodeIDs) == 0 {
 		return false
 	}
-	for _, result := range state.peers {
-		if result.needsSubstitutes {
-			p := h.getPeer(candidateID)
-			p.hasQueryRequest.Store(true)
-			syncutil.SendSignal(p.queryWakeup)
-			return true
-		}
-	}
-	return false
+	h.getPeer(candidateID).requestQuery()
+	return true
 }

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -253,4 +254,86 @@ func TestVoteBesideALostPeerWaitsOnlyForAMembershipThatTheLogLacks(t *testing.T)
 			t.Errorf("expected a wait only for a candidate above membership_version=%d", version)
 		}
 	})
+}
+
+// rollBackToThreeVoters commits a value on nodes 1, 2 and 3 of five, and restores a disk of node 2 on which the group has three
+// voters. Only node 1 has not fenced node 2.
+func (c *testCluster) rollBackToThreeVoters() {
+	c.setRole(false)
+	c.bootstrapGroup(1, 1, 2, 3)
+	image := c.copyDisk(2)
+	c.growGroup()
+	c.commitAndRollBack(1, map[kv.NodeID]diskImage{2: image})
+	c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}, 4: {NodeId: 2}, 5: {NodeId: 2}}
+}
+
+// Node 4 was declared lost, and has returned with its disk since node 2 started. It is the only candidate.
+func TestOldDiskThatForgotItsLargeGroupQueriesACandidateThatWasLost(t *testing.T) {
+	for _, isLostBeforeStart := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_lost_before_start=", isLostBeforeStart), func(t *testing.T) {
+			runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+				c.rollBackToThreeVoters()
+				c.nodes[2].returnedPeerID = 4
+				c.network.BlockLink(getHostName(5), getHostName(2))
+				c.startBesideLostNode(1, isLostBeforeStart)
+				c.requireNoLeaderWithoutHolder(1, 3)
+				c.network.HealPartitions()
+				c.requireCommitBesideLostNode(3)
+			})
+		})
+	}
+}
+
+// Only the response of the leader names the five voters to node 2, and the loss of the leader voids that response.
+func TestOldDiskKeepsTheVotersThatOnlyItsLostLeaderHasNamed(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.rollBackToThreeVoters()
+		c.nodes[1].peerFences = c.nodes[2].peerFences
+		c.network.SetFilter(func(from, to string, info simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: info.Method == methodMessages || from == getHostName(2) && to > getHostName(2) || isRelayedQuery(info)}
+		})
+		c.startNodes(1, 2)
+		getState := c.getProcess(2).host.peerCheck.state.Load
+		c.waitUntil(10*time.Second, "every required response", func() bool { return !getState().hasUnansweredPeer })
+		time.Sleep(2 * positionQueryTimeout) // The last queries of the other nodes end.
+		c.nodes[1].crash(simnet.CrashSilently)
+		c.lostNodeID.Store(1)
+		c.waitUntil(10*time.Second, "the loss of node 1", func() bool { return getState().peers[1].isSkipped })
+		c.network.SetFilter(nil)
+		c.requireCommitBesideLostNode(3)
+	})
+}
+
+// Node 2 restarts again before any peer has named the five voters. It has fenced the lost leader by then, so it no longer requires it.
+func TestSecondRestartRemembersTheLossOfARequiredPeer(t *testing.T) {
+	for _, hasLeaderReturned := range []bool{false, true} {
+		t.Run(fmt.Sprint("has_leader_returned=", hasLeaderReturned), func(t *testing.T) {
+			runCluster(t, 5, func(t *testing.T, c *testCluster) {
+				c.rollBackToThreeVoters()
+				n := c.nodes[2]
+				n.fenceRecord.Store(&pb.FenceRecord{})
+				c.network.IsolateHost(getHostName(2))
+				c.startBesideLostNode(1, true)
+				c.waitUntil(10*time.Second, "a fence against node 1", func() bool {
+					return slices.ContainsFunc(n.fenceRecord.Load().Fences, func(fence *pb.PeerFence) bool { return fence.NodeId == 1 })
+				})
+				n.crash(simnet.CrashSilently)
+				if hasLeaderReturned { // It has stopped again before any contact with node 2.
+					c.lostNodeID.Store(0)
+				}
+				c.startNodes(2)
+				c.network.HealPartitions()
+				c.requireNoLeaderWithoutHolder(1, 3)
+				if hasLeaderReturned {
+					c.startNodes(1)
+				}
+				c.startNodes(3)
+				c.waitForConvergence(1, 20*time.Second)
+				checkValues(t, c.findMachine(1, 2), "acknowledged")
+				c.waitUntil(10*time.Second, "a record that lists node 1 only while it is lost", func() bool {
+					return slices.Contains(n.fenceRecord.Load().LostRequiredNodeIds, 1) != hasLeaderReturned
+				})
+			})
+		})
+	}
 }

@@ -20,7 +20,7 @@ import (
 // Invariant: a replica counts toward no quorum while it could form one with voters that have not answered, one of them
 // required. After an answer, the vote floors protect the entries that only the peer holds. A replica that continues without a
 // required voter also needs promises (term_promises.go), and a large group discounts provisional ends (provisional_ends.go)
-// and lost voters (lost_voters.go). Package restartmodel checks these rules.
+// and lost voters (lost_voters.go). A leader must have answered too (unanswered_leader.go). Package restartmodel checks these rules.
 
 const (
 	positionQueryTimeout     = time.Second
@@ -46,6 +46,8 @@ type checkState struct {
 	hasUnansweredPeer  bool                 // A required peer has not answered, awaits a voter, or has an outdated answer.
 	hasOnlySmallGroups bool                 // Neither startupGroups nor reportedVoters has a large group. It is false during updateState's modify.
 	pendingNodeIDs     []kv.NodeID          // Those peers, and the ones with binding floors or unadopted terms. Ascending.
+
+	lostRequiredNodeIDs []kv.NodeID // The peers with needsSubstitutes or wasLostBeforeRestart. Ascending.
 }
 
 // startupGroup describes the last committed membership of a group at the start.
@@ -66,6 +68,9 @@ type peerResult struct {
 	position         *pb.LogPosition           // Of the peer's own log.
 	ends             map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
 	floors           map[uint64]*pb.RaftLogEnd // The ends of the first answer that the local log has not reached.
+
+	wasLostBeforeRestart bool                      // An earlier process has set needsSubstitutes, and the peer has not answered since.
+	endsOfLostPeer       map[uint64]*pb.RaftLogEnd // Of the last answer of a skipped peer, or nil. Only their memberships count.
 
 	provisionalEnds map[uint64]*pb.RaftLogEnd // The ends whose floors the next answer replaces, because the peer is suspended.
 	promisedTerms   map[uint64]uint64         // The terms that the peer had synced before the answer that set its floor.
@@ -123,12 +128,16 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	next.requireSubstitutes()
 	next.hasOnlySmallGroups = !next.hasLargeGroup()
 	for nodeID, result := range next.peers {
+		if result.needsSubstitutes || result.wasLostBeforeRestart {
+			next.lostRequiredNodeIDs = append(next.lostRequiredNodeIDs, nodeID)
+		}
 		if isUnanswered := next.isUnanswered(result); isUnanswered || result.hasBindingFloors() || len(result.unadoptedTerms) > 0 {
 			next.hasUnansweredPeer = next.hasUnansweredPeer || isUnanswered
 			next.pendingNodeIDs = append(next.pendingNodeIDs, nodeID)
 		}
 	}
 	slices.Sort(next.pendingNodeIDs)
+	slices.Sort(next.lostRequiredNodeIDs)
 	c.state.Store(next)
 }
 
@@ -143,8 +152,10 @@ func (h *Host) startPeerCheck(
 	})
 	h.markStartupPeers(startupGroups)
 	for nodeID, result := range peers {
-		if !result.isSkipped {
-			h.startGoroutine(h.getPeer(nodeID).compareLogs)
+		if p := h.getPeer(nodeID); result.isSkipped {
+			h.startGoroutine(p.queryMembershipsOnRequest)
+		} else {
+			h.startGoroutine(p.compareLogs)
 		}
 	}
 	deadline := time.Now().Add(absentPeerTimeout)
@@ -174,10 +185,13 @@ func (p *peer) compareLogs() {
 			roundTrip = time.Since(queryTime)
 			stateAtQuery.markRecoveringEnds(response)
 			reportedTerms = result.applyAnswer(stateAtQuery, response, promisedTerms)
+			// A lost peer that has returned is compared as it would have been without its loss.
+			result.isRequired, result.wasLostBeforeRestart = result.isRequired || result.wasLostBeforeRestart, false
 			result.isRecovering = response.IsRecovering && h.fencer != nil
 			result.isAwaitingPeer = response.IsAwaitingPeer && h.fencer != nil
 		} else if h.isPeerLost(p.nodeID) && p.recordSkippedLog(result) == nil {
 			p.skipComparison(result)
+			p.queryMembershipsOnRequest()
 			return
 		}
 		result.floors = h.listUnreachedEnds(result.floors)
@@ -197,22 +211,28 @@ func (p *peer) compareLogs() {
 				state.startRound(result)
 			}
 		})
-		if check.state.Load().round != previousState.round {
-			h.repeatOutdatedQueries()
-		}
-		h.repeatInconclusiveQueries(previousState)
-		h.queryNewlyRequiredPeers(previousState)
+		h.resumeQueries(previousState)
 		if !p.waitForNextQuery(result, &backoff, roundTrip) {
 			return
 		}
 	}
 }
 
+// resumeQueries wakes the queries that the updates since previousState have made necessary.
+func (h *Host) resumeQueries(previousState *checkState) {
+	if h.peerCheck.state.Load().round != previousState.round {
+		h.repeatOutdatedQueries()
+	}
+	h.repeatInconclusiveQueries(previousState)
+	h.queryNewlyRequiredPeers(previousState)
+}
+
 // waitUntilQueryIsNeeded returns false if the host has stopped. The loss of another peer can make this one required at any time.
 func (p *peer) waitUntilQueryIsNeeded() bool {
 	for {
 		state := p.host.peerCheck.state.Load()
-		if result := state.peers[p.nodeID]; p.hasQueryRequest.Swap(false) || result.isRequired || result.hasFencedEnds || state.hasUnansweredPeer {
+		if result := state.peers[p.nodeID]; p.hasQueryRequest.Swap(false) || result.isRequired || result.hasFencedEnds ||
+			result.wasLostBeforeRestart || state.hasUnansweredPeer {
 			return true
 		}
 		if !p.waitForQueryTimer(nil) {
@@ -228,7 +248,7 @@ func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff, round
 	needsAnswer := state.hasUnansweredPeer && (result.ends == nil || result.isRecovering || len(result.provisionalEnds) > 0 ||
 		state.hasOutdatedEnd(result) || state.mayAwaitVoter(result))
 	var retryTimer <-chan time.Time
-	if needsAnswer || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
+	if needsAnswer || result.wasLostBeforeRestart || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
 		delay := backoff.DrawDelay() * p.selectQuerySlowdown(result)
 		if len(state.peers) > peersPerSlowdown {
 			delay = max(delay, min(latenessFactor*roundTrip, maxLatenessDelay))

@@ -132,7 +132,8 @@ func (p *peer) trackUsage() {
 // hasOnlyRoutineChanges reports whether record differs from the saved one only by unmonitored peers that are no longer pending. A
 // record that lists too many pending peers only makes the next start wait for more responses.
 func (f *fencer) hasOnlyRoutineChanges(record *pb.FenceRecord) bool {
-	if f.saved == nil || !slices.EqualFunc(record.Fences, f.saved.Fences, (*pb.PeerFence).EqualVT) {
+	if f.saved == nil || !slices.EqualFunc(record.Fences, f.saved.Fences, (*pb.PeerFence).EqualVT) ||
+		!slices.Equal(record.LostRequiredNodeIds, f.saved.LostRequiredNodeIds) {
 		return false
 	}
 	isFinished := func(nodeID kv.NodeID) bool {

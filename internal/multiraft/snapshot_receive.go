@@ -69,7 +69,7 @@ func (h *Host) findIncomingSnapshot(request *pb.RaftSnapshotRequest) (*incomingS
 	if err := h.validateSnapshotStart(start); err != nil {
 		return nil, err
 	}
-	isBusy := len(t.incoming) >= maxReceivedSnapshotCount || !h.isRunning()
+	isBusy := len(t.incoming) >= maxReceivedSnapshotCount || !h.isRunning() || h.queryUnansweredLeader(kv.GetNodeID(start.FromReplicaId))
 	for _, other := range t.incoming {
 		if other.start.GroupId == start.GroupId {
 			isBusy = true

@@ -47,7 +47,7 @@ func isFromLastProcess(record *pb.StopRecord, fences *pb.FenceRecord) bool {
 
 // getWriterNonce returns the WriterNonce of the next update. Until the host has started, its log has the previous process's nonce.
 func (h *Host) getWriterNonce() uint64 {
-	if !h.isStarted.Load() || h.config.MayNameFenceWriter == nil || !h.config.MayNameFenceWriter() {
+	if !h.isStarted.Load() || !h.mayExtendFenceRecord() {
 		return 0
 	}
 	return h.getLogPosition().Nonce

@@ -131,7 +131,7 @@ func (g *Group) mayAttestTerm(term uint64) bool {
 	if (view.voters.isUnknown() || view.voters.selfMask == 0) && g.host.peerCheck.state.Load().hasUnansweredPeer {
 		return false // The disk may have lost the whole replica, or its promotion.
 	}
-	return view.canAttest(term) && g.maySupportTerm(view.voters, term)
+	return view.canAttest(term) && !g.host.mayAttestUnansweredLeader(view, term) && g.maySupportTerm(view.voters, term)
 }
 
 // admitAfterRestart returns false if an answer to m could contradict a sync that the disk has lost.
@@ -139,7 +139,8 @@ func (g *Group) admitAfterRestart(m *message) bool {
 	switch m.kind {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, msgCommitNotice, raftpb.MsgTimeoutNow:
 		// A term below the replica's own gets the rejection that deposes the sender.
-		return m.term < g.term || !g.mayHaveForgottenPromotion(m.from) && g.maySupportTerm(g.voters, m.term)
+		return m.term < g.term || !g.host.queryUnansweredLeader(kv.GetNodeID(m.from)) && !g.mayHaveForgottenPromotion(m.from) &&
+			g.maySupportTerm(g.voters, m.term)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		return !g.mayAwaitUnknownVoter(m) && !g.isSuspended(g.voters) && (m.kind == raftpb.MsgPreVote || m.term > g.getForgottenTerm())
 	default:

@@ -79,7 +79,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		UpdateFences:         s.updateFences,
 		Resumption:           resumption,
 		RecordDiscard:        s.recordDiscard,
-		MayNameFenceWriter:   func() bool { return s.features.IsActive(version.FenceWriter) },
+		MayExtendFenceRecord: func() bool { return s.features.IsActive(version.ExtendedFenceRecord) },
 		MayRelocateEntries:   func() bool { return s.features.IsActive(version.LogRelocation) },
 		StopRecord:           s.loadStopRecord(),
 		GetServiceSilence:    s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.

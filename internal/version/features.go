@@ -35,8 +35,9 @@ var NamedClientHold = Feature{Version2}
 // the summary of meta's state that the witnesses save for them.
 var MajorityRecovery = Feature{Version2}
 
-// FenceWriter is FenceRecord.writer_nonce, with which a stop record stays valid after a fence update without a response.
-var FenceWriter = Feature{Version2}
+// ExtendedFenceRecord covers FenceRecord.writer_nonce, with which a stop record stays valid after a fence update without a response,
+// and FenceRecord.lost_required_node_ids.
+var ExtendedFenceRecord = Feature{Version2}
 
 // ReadAttestations is transport.MethodAttestRangeTerms. A client uses it only with a voter list, which a leader sends once this is active.
 var ReadAttestations = Feature{Version2}

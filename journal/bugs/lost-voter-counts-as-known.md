@@ -26,7 +26,20 @@
 - **Random schedules:** `TestRandomRollbacksBesideALostVoter` failed 38 of 600 seeds without these rules, and none of 4,000 with them. A variant with images
   from before a split or a membership change passed 1,500 seeds. Those had missed the last two losses.
   With all rules, such a variant passed 1,200 seeds in which each follower had fenced another with a probability of 2/3.
-- **Limit:** a candidate that was itself lost at the store's start is not queried. Its declaration makes three of five stores faulty.
+- **Three more:** the first was recorded here as a limit, because its declaration seemed to make three of five stores faulty. But a store that has
+  returned with its disk is not faulty. A model-run second reading found the other two. In all, the old disk predates the five voters, and each test lost
+  the commit without its rule. That reading also found a [loss without a vote](old-disk-follows-a-deposed-leader.md).
+
+  | Rule | Loss without it | Test |
+  | --- | --- | --- |
+  | A lost peer that has returned is queried for its memberships, and stays unknown | It was the candidate, and got the vote without a query | `TestOldDiskThatForgotItsLargeGroupQueriesACandidateThatWasLost` |
+  | The memberships in the response of a lost peer stay known | Only the leader had named the five voters. Its loss dropped them, and the vote request counted them as named | `TestOldDiskKeepsTheVotersThatOnlyItsLostLeaderHasNamed` |
+  | The fence record lists the loss until the peer has returned and responded | The store had fenced the lost leader by its next restart, which therefore required nobody | `TestSecondRestartRemembersTheLossOfARequiredPeer` |
+
+  The last rule needs a finalized cluster. It applies only to groups that the disk does not list as large, or each restart beside a lost store would wait for
+  every fenced voter. Keeping the lost peer pending instead would have reported an incident at each start.
+- **Limit:** if two of a commit's three holders are declared lost, the third's old disk loses it. No rule can prevent that without waiting for a lost store.
+  The incident needs a lost store among the voters on that disk.
 - **Cost:** if two of five stores stay down and a third has crashed, declaring one of the two lost no longer suffices. `perkv status` names the other.
   Groups of three are unaffected: there, the lost and the restarted store are a majority, which is reported as an incident.
 - **What failed:** the first fix woke only the queries of a newly required peer that had never responded. One whose last response was inconclusive stayed paused, and

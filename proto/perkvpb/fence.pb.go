@@ -94,9 +94,11 @@ type FenceRecord struct {
 	FloorNodeIds   []uint32               `protobuf:"varint,5,rep,packed,name=floor_node_ids,json=floorNodeIds,proto3" json:"floor_node_ids,omitempty"`       // Those of them whose fences make an answer unnecessary.
 	FinalLogs      []byte                 `protobuf:"bytes,6,opt,name=final_logs,json=finalLogs,proto3" json:"final_logs,omitempty"`                          // A FinalLogs, from a graceful stop until the next start.
 	// The log nonce of the process that sent the update. It is 0 in the first update of a start, which precedes that nonce.
-	WriterNonce   uint64 `protobuf:"fixed64,310,opt,name=writer_nonce,json=writerNonce,proto3" json:"writer_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriterNonce uint64 `protobuf:"fixed64,310,opt,name=writer_nonce,json=writerNonce,proto3" json:"writer_nonce,omitempty"`
+	// Peers that were lost while the store required them after a restart, and have not answered it since. Ascending.
+	LostRequiredNodeIds []uint32 `protobuf:"varint,312,rep,packed,name=lost_required_node_ids,json=lostRequiredNodeIds,proto3" json:"lost_required_node_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FenceRecord) Reset() {
@@ -176,6 +178,13 @@ func (x *FenceRecord) GetWriterNonce() uint64 {
 		return x.WriterNonce
 	}
 	return 0
+}
+
+func (x *FenceRecord) GetLostRequiredNodeIds() []uint32 {
+	if x != nil {
+		return x.LostRequiredNodeIds
+	}
+	return nil
 }
 
 // StopRecord is what a store saves on its own disk after a graceful stop.
@@ -498,7 +507,7 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\tPeerFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12?\n" +
 	"\rpeer_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\fpeerPosition\x12D\n" +
-	"\x10uncommitted_ends\x18\x03 \x03(\v2\x19.perkv.cluster.RaftLogEndR\x0funcommittedEnds\"\x85\x02\n" +
+	"\x10uncommitted_ends\x18\x03 \x03(\v2\x19.perkv.cluster.RaftLogEndR\x0funcommittedEnds\"\xbb\x02\n" +
 	"\vFenceRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
@@ -507,7 +516,8 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\x0efloor_node_ids\x18\x05 \x03(\rR\ffloorNodeIds\x12\x1d\n" +
 	"\n" +
 	"final_logs\x18\x06 \x01(\fR\tfinalLogs\x12\"\n" +
-	"\fwriter_nonce\x18\xb6\x02 \x01(\x06R\vwriterNonce\"\xac\x01\n" +
+	"\fwriter_nonce\x18\xb6\x02 \x01(\x06R\vwriterNonce\x124\n" +
+	"\x16lost_required_node_ids\x18\xb8\x02 \x03(\rR\x13lostRequiredNodeIds\"\xac\x01\n" +
 	"\n" +
 	"StopRecord\x12#\n" +
 	"\rfence_version\x18\x01 \x01(\x04R\ffenceVersion\x126\n" +

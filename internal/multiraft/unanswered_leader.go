@@ -1,0 +1,43 @@
+package multiraft
+
+import (
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
+)
+
+// An old disk may list only voters that are not required, so that nothing suspends its replica. For example, B lists B, D and E,
+// which have fenced it. The leader D has since replaced E with A, which has deposed D and committed an entry with B. If B followed D
+// while A is absent, D would commit another entry at that index. The answer of D names A, and so suspends B.
+//
+// Invariant: while a required peer has not answered, or after its loss, a store supports no leader that has not answered.
+
+// mayHaveUnknownVoters reports whether the invariant applies. Without a fencer, every peer is required.
+func (h *Host) mayHaveUnknownVoters(state *checkState) bool {
+	return (state.hasUnansweredPeer || len(state.lostRequiredNodeIDs) > 0) && h.fencer != nil
+}
+
+// queryUnansweredLeader reports whether the node must not support leaderID yet, and then requests a query. Any goroutine may call it.
+func (h *Host) queryUnansweredLeader(leaderID kv.NodeID) bool {
+	state := h.peerCheck.state.Load()
+	if !h.mayHaveUnknownVoters(state) {
+		return false
+	}
+	if result, isQueried := state.peers[leaderID]; !isQueried || result.ends != nil || result.endsOfLostPeer != nil {
+		return false
+	}
+	h.getPeer(leaderID).requestQuery()
+	return true
+}
+
+// mayAttestUnansweredLeader reports whether the leader of term may be one that has not answered. A request for an attestation does
+// not name it, so only view can.
+func (h *Host) mayAttestUnansweredLeader(view *groupView, term uint64) bool {
+	return h.mayHaveUnknownVoters(h.peerCheck.state.Load()) &&
+		(view.Term != term || view.LeaderNodeID == 0 || h.queryUnansweredLeader(view.LeaderNodeID))
+}
+
+// requestQuery makes compareLogs query the peer once, even if it is not required.
+func (p *peer) requestQuery() {
+	p.hasQueryRequest.Store(true)
+	syncutil.SendSignal(p.queryWakeup)
+}

@@ -11,6 +11,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -134,6 +135,9 @@ func (c *Client) checkOpen() error {
 	}
 	return nil
 }
+
+// GetClusterID returns the id of the cluster, as `perkv status` prints it. It never changes.
+func (c *Client) GetClusterID() string { return fmt.Sprintf("%016x", c.getClusterID()) }
 
 func (c *Client) getClusterID() uint64 { return c.connection.Meta.GetCluster().ClusterId }
 

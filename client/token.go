@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
 )
@@ -87,13 +88,18 @@ func (t *CommitToken) UnmarshalText(text []byte) error {
 
 // ResolveCommit returns the final outcome of the transaction or batch of token. One that is still undecided is rolled
 // back, so after committed == false it is safe to repeat the work. If the token is older than the cluster's outcome
-// retention, 24 hours by default, and no record of a commit remains, the error is ErrSnapshotTooOld.
+// retention, 24 hours by default, and no record of a commit remains, the error is ErrSnapshotTooOld. So it is for a token of a
+// cluster that this one has replaced by a promotion.
 func (c *Client) ResolveCommit(ctx context.Context, token CommitToken) (commitTS Timestamp, committed bool, err error) {
 	if err := c.checkOpen(); err != nil {
 		return 0, false, err
 	}
 	if token.kind != tokenKindTransaction && token.kind != tokenKindBatch {
 		return 0, false, newError(ErrInvalidArgument, "commit token is empty or has the unknown kind %d", token.kind)
+	}
+	if slices.Contains(c.connection.Meta.GetCluster().Lineage.GetReplacedClusterIds(), token.clusterID) {
+		return 0, false, newError(ErrSnapshotTooOld, "commit token belongs to cluster %016x, which a promotion has replaced: "+
+			"its outcome is unknown, so read the keys that it wrote", token.clusterID)
 	}
 	if err := c.checkClusterID("commit token", token.clusterID); err != nil {
 		return 0, false, err

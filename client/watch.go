@@ -33,7 +33,10 @@ type ChangeBatch struct {
 // WatchOptions configure WatchChanges.
 type WatchOptions struct {
 	// After and Until select the commits in (After, Until]. Zero means now, and no end. Until may be in the future.
-	After, Until         Timestamp
+	After, Until Timestamp
+	// ClusterID, if set, is the result of GetClusterID that the consumer has saved with After. Any other cluster, such as a promoted
+	// standby, then yields ErrSnapshotTooOld, because its commits up to After may differ.
+	ClusterID            string
 	IncludePreviousValue bool
 	// HoldName, if set, names a hold that keeps the consumer's cursor readable, and requires HoldTTL. The hold starts at
 	// After, and moves to the ResolvedTS of a batch only once the loop body has finished with it and continues. It expires
@@ -61,7 +64,7 @@ func (c *Client) WatchChanges(ctx context.Context, start, end []byte, options Wa
 }
 
 func (c *Client) watchChanges(ctx context.Context, start, end []byte, options WatchOptions, yield func(ChangeBatch) bool) error {
-	if err := cmp.Or(c.checkOpen(), validateWatch(start, end, options)); err != nil {
+	if err := cmp.Or(c.checkOpen(), validateWatch(start, end, options), c.checkCursorCluster(options)); err != nil {
 		return err
 	}
 	changeFeed, err := feed.NewFeed(c.connection.Router, c.connection.Meta, feed.Config{
@@ -104,6 +107,15 @@ func validateWatch(start, end []byte, options WatchOptions) error {
 			options.HoldName, options.HoldTTL)
 	}
 	return validateBounds(start, end)
+}
+
+func (c *Client) checkCursorCluster(options WatchOptions) error {
+	clusterID, err := kv.ParseClusterID(options.ClusterID)
+	if clusterID == 0 || clusterID == c.getClusterID() {
+		return convertError(err)
+	}
+	return newError(ErrSnapshotTooOld, "the cursor after=%d belongs to cluster %016x, and this is cluster %016x: start again from a new snapshot",
+		options.After, clusterID, c.getClusterID())
 }
 
 // selectWatchStart returns options.After, or the current timestamp if that is 0.

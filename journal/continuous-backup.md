@@ -53,11 +53,28 @@ because a replaced restore can still have a request in flight that would otherwi
 restore has marked it. Testing its primary key instead [let other programs write](bugs/standby-accepts-marker-transactions.md). Reads are refused until the base is whole, and the safe point then excludes the
 snapshots that were opened earlier.
 
-## No epoch for a promotion
+## The epoch of a promotion
 
-A recovery raises an epoch because the lost nodes have the same cluster id. A standby has its own id, which nodes and clients already check on each
-connection, so an epoch would add nothing. Neither stops an old primary from serving its own clients. A fence through the bucket was rejected: it cannot
-reach a primary that is cut off, and a drill on a second standby would stop production.
+The first version raised none: a standby has its own cluster id, which every connection checks. That was wrong, because an id says only that two clusters differ,
+and not which one is current.
+
+| Party | What it could do after a promotion | Now |
+| --- | --- | --- |
+| A client or gateway with both clusters' endpoints | Select the old primary if that had more of them, and stay there. On the promoted cluster, it stopped when the old primary returned and tied. | A replaced cluster counts in no tally. Foreign endpoints are probed every 3 s for the life of the client. |
+| A restarted client with the old endpoints or id | Commit to the old primary for ever. | `--source-endpoints` fences that cluster, at the promotion or later. |
+| A feed consumer | Resume at a cursor of the old primary that was above the new safe point, and so keep lost commits and miss new ones. | A cursor can carry its cluster id. |
+| A commit token | Resolve as committed on the old primary, and fail as an invalid argument on the new one, which suggests that nothing happened. | A fenced cluster serves no application, and the new one reports an unknown outcome. |
+| The old primary's backup writer | Expire the shared history before the new cluster has a backup, and append lost commits that a restore would use without a word. | `promotion.json` stops the expiry, and causes warnings. |
+
+| Option for the fence | Outcome |
+| --- | --- |
+| Meta stops issuing timestamps | Not built. It is one command, but the lost commits could then not be listed, nor the last ones stored. |
+| **A last restore phase in each range, and the successor in meta** | The stores enforce it for clients of any release. The barrier and the wait for locks of a restore then bound the last commit, so a planned promotion loses none. |
+| A client that sees both clusters fences the old one | Rejected: any application could stop a cluster for ever. |
+| The backup writer fences its cluster when it finds `promotion.json` | Rejected: a drill, or write access to the bucket, would stop production. |
+
+A lost response can make a store reject the retry of a commit that has succeeded. Clients already report that as unknown or resolve it, which
+`TestPromotionThatFencesItsSourceUnderLoadLosesNoCommit` checks.
 
 ## Do the tests notice?
 

@@ -89,6 +89,9 @@ func (f *connectionFlags) runRetryingSession(ctx context.Context, retryTimeout t
 		return fmt.Errorf("connect (check --endpoints and --certs-directory): %w", err)
 	}
 	defer session.Close()
+	if successorID := session.Meta.GetCluster().Lineage.GetSuccessorClusterId(); successorID != 0 {
+		fmt.Fprintf(errorOutput, "perkv: `perkv promote` has replaced this cluster with cluster %016x, whose commits it lacks\n", successorID)
+	}
 	if err = run(session); errors.Is(err, context.DeadlineExceeded) {
 		return addTimeoutAdvice(err, f.Timeout)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,8 +99,10 @@ func (c *restoreCommand) followBackup(ctx context.Context, session *admin.Sessio
 }
 
 type promoteCommand struct {
-	NoWait       bool          `help:"Promote at once, without the commits that 'perkv restore --follow' has yet to apply."`
-	RetryTimeout time.Duration `default:"2m" help:"Time without progress after which the command fails."`
+	NoWait               bool          `help:"Promote at once, without the commits that 'perkv restore --follow' has yet to apply."`
+	SourceEndpoints      commaList     `help:"Addresses of the old primary's meta members. Makes that cluster read-only for ever, and then promotes with all of its commits."`
+	SourceCertsDirectory string        `type:"path" placeholder:"DIR" help:"Certificates for --source-endpoints. Default: --certs-directory."`
+	RetryTimeout         time.Duration `default:"2m" help:"Time without progress after which the command fails."`
 	connectionFlags
 	outputFlags
 }
@@ -108,14 +111,42 @@ func (c *promoteCommand) Run(ctx context.Context) error {
 	if c.RetryTimeout <= 0 {
 		return fmt.Errorf("--retry-timeout is %s: expected a positive duration", c.RetryTimeout)
 	}
-	return c.runRetryingSession(ctx, c.Timeout, func(session *admin.Session) error {
+	if err := validateAddresses("--source-endpoints", c.SourceEndpoints...); err != nil {
+		return err
+	}
+	return c.runRetryingSession(ctx, c.Timeout, func(session *admin.Session) (err error) {
 		printer := &bulkProgressPrinter{progressPrinter: newProgressPrinter()}
-		promotion, err := backup.PromoteStandby(ctx, session, backup.Options{RetryTimeout: c.RetryTimeout, ReportEvent: printer.printLine}, !c.NoWait)
+		options := backup.PromotionOptions{
+			Options: backup.Options{RetryTimeout: c.RetryTimeout, ReportEvent: printer.printLine}, WaitsForApplier: !c.NoWait,
+		}
+		if len(c.SourceEndpoints) > 0 {
+			if options.Source, err = c.openSource(ctx); err != nil {
+				return fmt.Errorf("connect to --source-endpoints, or else isolate that cluster and omit the flag: %w", err)
+			}
+			defer options.Source.Close()
+		}
+		promotion, err := backup.PromoteStandby(ctx, session, options)
 		if err != nil {
 			return describeBulkError(err, "run the same command again to continue")
 		}
-		return c.printLine(promotion, "Promoted with the commits of cluster %s up to %s.\nKeep that cluster stopped or isolated: "+
-			"it would accept commits that this one lacks. Give the applications --cluster-id %s, and start a backup to an empty location.",
-			promotion.SourceClusterID, backup.FormatTimestamp(promotion.Timestamp), admin.FormatClusterID(session.Meta.GetCluster().ClusterId))
+		sourceState := "Keep that cluster stopped or isolated: it would accept commits that this one lacks. " +
+			"Once it is reachable, fence it by running this command with --source-endpoints."
+		if promotion.HasEveryCommit {
+			sourceState = "That cluster is fenced, and no commit is lost."
+		} else if promotion.IsSourceFenced {
+			sourceState = "That cluster is fenced."
+		}
+		return c.printLine(promotion, "Promoted to epoch %d with the commits of cluster %s up to %s.\n%s\n"+
+			"Give the applications --cluster-id %s, and start a backup to an empty location.", promotion.Epoch, promotion.SourceClusterID,
+			backup.FormatTimestamp(promotion.Timestamp), sourceState, admin.FormatClusterID(session.Meta.GetCluster().ClusterId))
 	})
+}
+
+func (c *promoteCommand) openSource(ctx context.Context) (*admin.Session, error) {
+	flags := connectionFlags{Endpoints: c.SourceEndpoints, CertsDirectory: cmp.Or(c.SourceCertsDirectory, c.CertsDirectory), Timeout: c.Timeout}
+	tlsConfig, err := flags.loadTLS()
+	if err != nil {
+		return nil, err
+	}
+	return flags.openSession(ctx, tlsConfig, c.Timeout)
 }

@@ -56,6 +56,9 @@ func printStatus(writer io.Writer, status *admin.Status) {
 	if status.StoreEpoch > 0 || status.MetaEpoch > 0 {
 		fmt.Fprintf(writer, "Recovery epochs:\tstores %d, meta %d\n", status.StoreEpoch, status.MetaEpoch)
 	}
+	if status.PromotionEpoch > 0 {
+		fmt.Fprintf(writer, "Promotion epoch:\t%d\n", status.PromotionEpoch)
+	}
 	printBackups(writer, status)
 	printSettingsProgress(writer, status)
 	printClusterVersion(writer, status.Upgrade)

@@ -38,8 +38,9 @@ func OpenSession(ctx context.Context, endpoints []string, tlsConfig *tls.Config)
 }
 
 // OpenClusterSession is OpenSession for the cluster with clusterID. If that is 0, the endpoints select the cluster.
+// Unlike an application, a session can read a cluster that a promotion has fenced.
 func OpenClusterSession(ctx context.Context, endpoints []string, tlsConfig *tls.Config, clusterID uint64) (*Session, error) {
-	shared, err := connection.OpenCluster(ctx, nil, tlsConfig, endpoints, clusterID)
+	shared, err := connection.OpenCluster(connection.WithFencedClusterAccess(ctx), nil, tlsConfig, endpoints, clusterID)
 	if err != nil {
 		return nil, err
 	}

@@ -24,8 +24,10 @@ const (
 type Status struct {
 	ClusterID                 string       `json:"cluster_id"`
 	OracleLeaderAddress       string       `json:"oracle_leader_address"`
-	StoreEpoch                uint32       `json:"store_epoch"` // The number of recoveries of ranges.
-	MetaEpoch                 uint32       `json:"meta_epoch"`  // It rises with each recovery of meta.
+	StoreEpoch                uint32       `json:"store_epoch"`                    // The number of recoveries of ranges.
+	MetaEpoch                 uint32       `json:"meta_epoch"`                     // It rises with each recovery of meta.
+	PromotionEpoch            uint32       `json:"promotion_epoch"`                // The number of promotions that have led to this cluster, or to its source.
+	SuccessorClusterID        string       `json:"successor_cluster_id,omitempty"` // Of the promoted standby that has fenced this cluster.
 	RangeCount                uint32       `json:"range_count"`
 	UnderReplicatedRangeCount uint32       `json:"under_replicated_range_count"`
 	GrowingRangeCount         uint32       `json:"growing_range_count"`   // They have fewer voters than the replica count.
@@ -111,7 +113,12 @@ func (s *Session) fetchStatus(ctx context.Context) (*pb.GetStatusResponse, error
 
 // ConvertStatus returns the public form of response.
 func ConvertStatus(response *pb.GetStatusResponse) *Status {
+	var successorID string
+	if clusterID := response.Lineage.GetSuccessorClusterId(); clusterID != 0 {
+		successorID = FormatClusterID(clusterID)
+	}
 	return &Status{
+		PromotionEpoch: response.Lineage.GetPromotionEpoch(), SuccessorClusterID: successorID,
 		ClusterID: FormatClusterID(response.ClusterId), OracleLeaderAddress: response.OracleLeaderAddress,
 		StoreEpoch: response.Epochs.GetStoreEpoch(), MetaEpoch: response.Epochs.GetMetaEpoch(),
 		RangeCount: response.RangeCount, UnderReplicatedRangeCount: response.UnderReplicatedRangeCount,

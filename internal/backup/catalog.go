@@ -29,6 +29,9 @@ type descriptor struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
 	BackupID      string `json:"backup_id"` // It is empty in the catalog of a single backup.
+	// The next two fields are those of the cluster's pb.Lineage, which a standby inherits.
+	PromotionEpoch     uint32   `json:"promotion_epoch,omitempty"`
+	ReplacedClusterIDs []uint64 `json:"replaced_cluster_ids,omitempty"`
 }
 
 // baseEntry names a base, which may be unfinished or damaged.
@@ -41,7 +44,8 @@ type baseEntry struct {
 type catalog struct {
 	*Options
 	descriptor
-	bases []baseEntry // The newest is first.
+	bases        []baseEntry // The newest is first.
+	hasPromotion bool        // The backup has the object promotionName.
 }
 
 func formatBaseDirectory(ts kv.Timestamp, clusterID string) string {
@@ -56,6 +60,7 @@ func (o *Options) openCatalog(ctx context.Context) (*catalog, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.hasPromotion = slices.Contains(names, promotionName)
 	if slices.Contains(names, descriptorName) {
 		if err := c.loadDescriptor(ctx); err != nil {
 			return nil, err

@@ -132,7 +132,14 @@ func (u *uploader) openOwnCatalog(ctx context.Context) (*catalog, error) {
 	if u.descriptor = c.descriptor; c.isContinuous() {
 		return c, nil
 	}
-	u.descriptor = descriptor{FormatVersion: FormatVersion, ClusterID: clusterID, BackupID: rand.Text()}
+	status, err := u.fetchStatus(ctx, u.session)
+	if err != nil {
+		return nil, err
+	}
+	u.descriptor = descriptor{
+		FormatVersion: FormatVersion, ClusterID: clusterID, BackupID: rand.Text(),
+		PromotionEpoch: status.Lineage.GetPromotionEpoch(), ReplacedClusterIDs: status.Lineage.GetReplacedClusterIds(),
+	}
 	c.descriptor = u.descriptor
 	return c, u.writeDescriptor(ctx)
 }

@@ -66,6 +66,10 @@ func (u *uploader) maintainBases(ctx context.Context) error {
 			return err
 		}
 	}
+	// The promoted cluster may have no backup yet, and the commits that it lacks have yet to be reconciled.
+	if err := c.checkPromotion(ctx); err != nil {
+		return fmt.Errorf("nothing expires: %w", err)
+	}
 	if cutoffTime := kv.GetTime(u.getCursor()).Add(-u.Retention); cutoffTime.UnixMilli() > 0 {
 		return c.expireObjects(ctx, kv.NewTimestamp(cutoffTime))
 	}
@@ -86,7 +90,7 @@ func (u *uploader) auditBackup(ctx context.Context) (*catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.descriptor != u.descriptor {
+	if c.BackupID != u.descriptor.BackupID || c.ClusterID != u.descriptor.ClusterID {
 		return nil, fmt.Errorf("%w in %s, from cluster %s: choose an empty location", errForeignBackup, u.Store.GetLocation(), c.ClusterID)
 	}
 	base, err := c.findOptionalBase(ctx, 0)

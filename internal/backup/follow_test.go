@@ -351,7 +351,7 @@ func TestInterruptedRestoreRefusesRequestsAndAnEarlierTime(t *testing.T) {
 		requireError(f.t, err, "serves no reads until `perkv restore`")
 		_, err = target.session.Client.ExecuteBatch(f.t.Context(), client.SetValue([]byte("b"), nil))
 		requireErrorIs(f.t, err, client.ErrPermissionDenied)
-		_, err = backup.PromoteStandby(f.t.Context(), target.session, backup.Options{}, true)
+		_, err = backup.PromoteStandby(f.t.Context(), target.session, backup.PromotionOptions{WaitsForApplier: true})
 		requireError(f.t, err, "not a standby yet")
 		_, err = f.restoreInto(f.t.Context(), target, firstTS, backup.Options{})
 		requireError(f.t, err, "its unfinished restore has reached")

@@ -26,88 +26,168 @@ const (
 	promotionRun        = "promotion"
 )
 
-var errNotStandby = errors.New("the cluster is not a standby: check --endpoints, or make an empty cluster one with `perkv restore --follow`")
+var (
+	errNotStandby    = errors.New("the cluster is not a standby: check --endpoints, or make an empty cluster one with `perkv restore --follow`")
+	errNotStandbyYet = errors.New("the cluster is not a standby yet: let `perkv restore` load its backup, or run it again if it has stopped")
+)
 
 // Promotion describes a promoted standby.
 type Promotion struct {
 	SourceClusterID string       `json:"source_cluster_id"`
 	Timestamp       kv.Timestamp `json:"timestamp,string"` // The cluster has exactly the commits of its source up to it.
+	Epoch           uint32       `json:"promotion_epoch"`
+	IsSourceFenced  bool         `json:"is_source_fenced"` // This call has made the source reject every write.
+	HasEveryCommit  bool         `json:"has_every_commit"` // The fenced source has no commit after Timestamp.
 }
 
-// PromoteStandby makes a standby writable. If waitsForApplier is set, it first lets a working applier apply what the backup holds.
-// A repeated call finishes an interrupted one, and returns the same result. It does not use options.Store.
-func PromoteStandby(ctx context.Context, session *admin.Session, options Options, waitsForApplier bool) (Promotion, error) {
+// PromotionOptions configures a promotion. It does not use Store.
+type PromotionOptions struct {
+	Options
+	// WaitsForApplier first lets a working applier apply what the backup holds. With Source, the promotion then fails unless it has
+	// applied every commit.
+	WaitsForApplier bool
+	Source          *admin.Session // If not nil, the standby's source, which the promotion fences first.
+}
+
+// PromoteStandby makes a standby writable. A repeated call finishes an interrupted one, and returns the same timestamp.
+func PromoteStandby(ctx context.Context, session *admin.Session, options PromotionOptions) (promotion Promotion, err error) {
 	options.startJob()
 	current, err := options.loadMarker(ctx, session)
-	if err == nil && current != nil && current.stage == stageStandby && waitsForApplier {
-		err = options.waitForApplier(ctx, session)
-	}
 	if err != nil {
-		return Promotion{}, err
+		return promotion, err
 	}
+	if promotion.SourceClusterID, err = options.findSource(ctx, session, current); err != nil {
+		return promotion, err
+	}
+	sourceID, err := kv.ParseClusterID(promotion.SourceClusterID)
+	if err != nil {
+		return promotion, err
+	}
+	var fenceTS kv.Timestamp
+	if promotion.IsSourceFenced = options.Source != nil; promotion.IsSourceFenced {
+		if fenceTS, err = options.fenceSource(ctx, options.Source, sourceID, session.Meta.GetCluster().ClusterId); err != nil {
+			return promotion, err
+		}
+	}
+	if current != nil && current.stage == stageStandby {
+		if err := options.catchUp(ctx, session, fenceTS); err != nil {
+			return promotion, err
+		}
+	}
+	if promotion.Epoch, err = options.raisePromotionEpoch(ctx, session, sourceID); err != nil {
+		return promotion, err
+	}
+	if promotion.Timestamp, err = options.finishPromotion(ctx, session); err != nil || options.Source == nil {
+		return promotion, err
+	}
+	err = options.checkNoCommits(ctx, options.Source, promotion.Timestamp, fenceTS)
+	if promotion.HasEveryCommit = err == nil; err != nil {
+		options.reportEvent("this cluster may lack commits, which `perkv watch --after %d` lists on the source: %v", promotion.Timestamp, err)
+	}
+	return promotion, ctx.Err()
+}
+
+// findSource returns the id of the source of a cluster that can be promoted, or has been. current is its marker, or nil.
+func (o *Options) findSource(ctx context.Context, session *admin.Session, current *marker) (string, error) {
+	switch {
+	case current == nil:
+		record, err := o.fetchFinishedRestore(ctx, session)
+		return record.GetSourceClusterId(), err
+	case current.stage != stageStandby && current.stage != stageFinishing:
+		return "", errNotStandbyYet
+	}
+	return current.clusterID, nil
+}
+
+// catchUp waits for the applier, if o says so. fenceTS is 0, or above the last commit of o.Source. The oracle then passes it, so that
+// the promotion discards every cursor and snapshot from before the fence.
+func (o *PromotionOptions) catchUp(ctx context.Context, session *admin.Session, fenceTS kv.Timestamp) error {
+	if o.WaitsForApplier {
+		if err := o.waitForApplier(ctx, session, fenceTS); err != nil {
+			return err
+		}
+	}
+	if fenceTS == 0 {
+		return nil
+	}
+	current, err := o.loadMarker(ctx, session)
+	if err != nil || current == nil {
+		return err
+	}
+	if o.WaitsForApplier {
+		if err := o.checkNoCommits(ctx, o.Source, current.appliedTS, fenceTS); err != nil {
+			return fmt.Errorf("the source is fenced, and the standby has only reached %s: let `perkv backup --follow` and `perkv restore --follow` "+
+				"run, or pass --no-wait to give up the rest: %w", FormatTimestamp(current.appliedTS), err)
+		}
+	}
+	return o.callMeta(ctx, session, transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: fenceTS})
+}
+
+// finishPromotion returns the timestamp of the source that the cluster has reached.
+func (o *Options) finishPromotion(ctx context.Context, session *admin.Session) (kv.Timestamp, error) {
+	var current *marker
 	// This transaction fixes the timestamp, and fences the applier.
-	err = options.runTransaction(ctx, session, func(_ context.Context, transaction *client.Transaction, m *marker) error {
+	err := o.runTransaction(ctx, session, func(_ context.Context, transaction *client.Transaction, m *marker) error {
 		if current = m; m == nil || m.stage == stageFinishing {
 			return nil
 		} else if m.stage != stageStandby {
-			return errors.New("the cluster is not a standby yet: let `perkv restore` load its backup, or run it again if it has stopped")
+			return errNotStandbyYet
 		}
 		m.run, m.stage, m.safePoint = promotionRun, stageFinishing, kv.Timestamp(transaction.GetTimestamp())
 		return writeMarker(transaction, m)
 	})
 	if err != nil {
-		return Promotion{}, err
+		return 0, err
 	}
 	if current == nil {
-		return options.confirmPromotion(ctx, session)
+		return o.confirmPromotion(ctx, session)
 	}
-	if err := options.finishProtectedRestore(ctx, session, current); err != nil {
-		return Promotion{}, fmt.Errorf("the promotion at %s is unfinished: %w", FormatTimestamp(current.appliedTS), err)
+	if err := o.finishProtectedRestore(ctx, session, current); err != nil {
+		return 0, fmt.Errorf("the promotion at %s is unfinished: %w", FormatTimestamp(current.appliedTS), err)
 	}
-	return Promotion{current.clusterID, current.appliedTS}, nil
+	return current.appliedTS, nil
 }
 
-// confirmPromotion returns the result of an earlier promotion. It also opens a range that a recovery has since returned to an
+// confirmPromotion returns the timestamp of an earlier promotion. It also opens a range that a recovery has since returned to an
 // earlier state.
-func (o *Options) confirmPromotion(ctx context.Context, session *admin.Session) (Promotion, error) {
-	record, err := o.fetchRestoreRecord(ctx, session)
+func (o *Options) confirmPromotion(ctx context.Context, session *admin.Session) (kv.Timestamp, error) {
+	record, err := o.fetchFinishedRestore(ctx, session)
 	if err != nil {
-		return Promotion{}, err
-	}
-	if record.GetState().GetPhase() != pb.RestorePhase_RESTORE_PHASE_FINISHED {
-		return Promotion{}, errNotStandby
+		return 0, err
 	}
 	o.reportEvent("the cluster was already writable, after an earlier promotion or restore: if you expected a standby, check --endpoints")
-	return Promotion{record.SourceClusterId, record.AppliedTs}, o.setRangeState(ctx, session, record.State)
+	return record.AppliedTs, o.setRangeState(ctx, session, record.State)
 }
 
-func (o *Options) fetchRestoreRecord(ctx context.Context, session *admin.Session) (*pb.RestoreRecord, error) {
-	status := &pb.GetStatusResponse{}
-	err := o.retryStep(ctx, func(ctx context.Context) error {
-		return session.Meta.Call(ctx, transport.MethodGetStatus, &pb.Empty{}, status)
-	})
+func (o *Options) fetchFinishedRestore(ctx context.Context, session *admin.Session) (*pb.RestoreRecord, error) {
+	status, err := o.fetchStatus(ctx, session)
+	if err == nil && status.Restore.GetState().GetPhase() != pb.RestorePhase_RESTORE_PHASE_FINISHED {
+		err = errNotStandby
+	}
 	return status.Restore, err
 }
 
-// waitForApplier returns once the applier has applied a listing that it began after this call, or does not work. The timeouts decide
-// only how many commits the promotion includes.
-func (o *Options) waitForApplier(ctx context.Context, session *admin.Session) error {
+// waitForApplier returns once the applier has reached targetTS, or does not work. If targetTS is 0, it is the end of a listing that the
+// applier began after this call. The timeouts decide only how many commits the promotion includes.
+func (o *Options) waitForApplier(ctx context.Context, session *admin.Session, targetTS kv.Timestamp) error {
 	startTS, err := o.fetchTimestamp(ctx, session)
 	if err != nil {
 		return err
 	}
-	var targetTS, appliedTS kv.Timestamp
+	var appliedTS kv.Timestamp
 	notice := rate.Sometimes{Interval: warningInterval}
 	for progressTime := time.Now(); ; {
-		record, err := o.fetchRestoreRecord(ctx, session)
+		status, err := o.fetchStatus(ctx, session)
 		if err != nil {
 			return err
 		}
+		record := status.Restore
 		if targetTS == 0 && record.GetListingTs() > startTS {
 			targetTS = record.StoredTs
 		}
 		if record.GetAppliedTs() > appliedTS {
 			appliedTS, progressTime = record.AppliedTs, time.Now()
+			o.progress.recordProgress()
 		}
 		switch {
 		case targetTS != 0 && appliedTS >= targetTS, record.GetState().GetPhase() == pb.RestorePhase_RESTORE_PHASE_FINISHED:

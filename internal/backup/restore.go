@@ -97,11 +97,15 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 	case resumed != nil && (resumed.stage == stageStandby || resumed.stage == stageFinishing):
 		return plan, nil
 	case resumed == nil && j.follows && status.Restore != nil && status.Restore.SourceClusterID == j.catalog.ClusterID:
+		j.recordPromotion(ctx, 0)
 		return plan, errors.New("the cluster has been promoted, or has finished a restore of this source: make a new cluster the standby")
 	}
 	plan, err = j.catalog.planRestore(ctx, j.TargetTS, resumed)
 	if err != nil {
 		return plan, err
+	}
+	if err := j.catalog.checkPromotion(ctx); err != nil && j.TargetTS == 0 {
+		j.reportEvent("%v", err)
 	}
 	if _, err := j.catalog.verifyPlan(ctx, plan); err != nil {
 		return plan, err

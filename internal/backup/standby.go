@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/objectstore"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -68,11 +70,21 @@ func (j *restoreJob) findPromotion(ctx context.Context) (isPromoted bool, err er
 	if err == nil && current != nil && current.stage != stageFinishing {
 		err = errTakenOver
 	}
-	return err == nil, err
+	if err != nil {
+		return false, err
+	}
+	j.recordPromotion(ctx, cmp.Or(current, &marker{}).appliedTS)
+	return true, nil
 }
 
 // followLog returns nil once ctx has ended.
 func (j *restoreJob) followLog(ctx context.Context) error {
+	if source := j.catalog.descriptor; source.PromotionEpoch > 0 {
+		lineage := &pb.Lineage{PromotionEpoch: source.PromotionEpoch, ReplacedClusterIds: source.ReplacedClusterIDs}
+		if err := j.callMeta(ctx, j.session, transport.MethodRecordLineage, lineage); err != nil {
+			return err
+		}
+	}
 	if err := j.enterStage(ctx, stageStandby); err != nil {
 		return err
 	}

@@ -62,7 +62,12 @@ func (s *site) waitForStandby(ts kv.Timestamp) {
 // openSession returns a session whose every request comes from hostName.
 func (s *site) openSession(hostName string) *admin.Session {
 	s.t.Helper()
-	opened, err := connection.Open(s.t.Context(), s.GetHostNetwork(hostName), nil, s.Endpoints)
+	return s.openSessionWith(s.t.Context(), hostName)
+}
+
+func (s *site) openSessionWith(ctx context.Context, hostName string) *admin.Session {
+	s.t.Helper()
+	opened, err := connection.Open(ctx, s.GetHostNetwork(hostName), nil, s.Endpoints)
 	requireSuccess(s.t, err)
 	database, err := client.NewClient(connection.WithConnection(s.t.Context(), opened), client.Config{})
 	requireSuccess(s.t, err)
@@ -73,7 +78,7 @@ func (s *site) openSession(hostName string) *admin.Session {
 
 func (s *site) promoteStandby() kv.Timestamp {
 	s.t.Helper()
-	promotion, err := backup.PromoteStandby(s.t.Context(), s.session, backup.Options{}, true)
+	promotion, err := backup.PromoteStandby(s.t.Context(), s.session, backup.PromotionOptions{WaitsForApplier: true})
 	requireSuccess(s.t, err)
 	return promotion.Timestamp
 }
@@ -254,7 +259,7 @@ func TestInterruptedPromotionCompletesAtOneTimestamp(t *testing.T) {
 			requireErrorIs(f.t, err, context.Canceled)
 			ctx, cancel := context.WithCancel(f.t.Context())
 			timer := time.AfterFunc(time.Duration(runCount)*time.Millisecond, cancel)
-			promotion, err = backup.PromoteStandby(ctx, standby.session, backup.Options{}, false)
+			promotion, err = backup.PromoteStandby(ctx, standby.session, backup.PromotionOptions{})
 			timer.Stop()
 			cancel()
 			if fixedTS == 0 && err != nil && strings.HasPrefix(err.Error(), "the promotion at") {
@@ -291,7 +296,7 @@ func TestPromotionDoesNotWaitForAStalledOrStoppedApplier(t *testing.T) {
 				var warnings []string
 				startTime := time.Now()
 				promotion, err := backup.PromoteStandby(f.t.Context(), standby.session,
-					backup.Options{ReportEvent: func(line string) { warnings = append(warnings, line) }}, true)
+					backup.PromotionOptions{Options: backup.Options{ReportEvent: func(line string) { warnings = append(warnings, line) }}, WaitsForApplier: true})
 				requireSuccess(f.t, err)
 				if elapsed := time.Since(startTime); elapsed > 15*time.Second || promotion.Timestamp >= lostTS ||
 					!strings.Contains(strings.Join(warnings, "\n"), "the backup may hold later commits") {
@@ -374,7 +379,7 @@ func TestFailbackToTheOldPrimaryIsRefused(t *testing.T) {
 		promoted.store = faultstore.NewStore()
 		promoted.startBackup()
 		requireErrorIs(f.t, promoted.startApplier(f.source.session).waitForExit(), backup.ErrNotEmpty)
-		_, err = backup.PromoteStandby(f.t.Context(), f.source.session, backup.Options{}, true)
+		_, err = backup.PromoteStandby(f.t.Context(), f.source.session, backup.PromotionOptions{WaitsForApplier: true})
 		requireError(f.t, err, "not a standby")
 		f.requireSourceRows(f.source, lastTS)
 		f.commitRows("a=6")

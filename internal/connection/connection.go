@@ -21,7 +21,7 @@ type Connection struct {
 }
 
 // Open connects to the cluster whose meta members include one of endpoints. A nil network selects TCP, and a nil
-// tlsConfig selects plaintext. It fails as metaclient.Connect does.
+// tlsConfig selects plaintext. It fails as metaclient.Connect does, or with CODE_WRONG_CLUSTER if a promotion has replaced the cluster.
 func Open(
 	ctx context.Context, network transport.Network, tlsConfig *tls.Config, endpoints []string,
 ) (*Connection, error) {
@@ -39,11 +39,15 @@ func OpenCluster(
 		pool.Close()
 		return nil, err
 	}
+	if err := meta.StartClusterCheck(metaclient.ClusterCheckConfig{
+		ProbePool: poolConfig, HasFixedClusterID: clusterID != 0, AcceptsFencedCluster: ctx.Value(fencedAccessKey{}) != nil,
+	}); err != nil {
+		meta.Close()
+		pool.Close()
+		return nil, err
+	}
 	if network == nil { // An injected network belongs to a simulation.
 		pool.Events.StartPauseDetection()
-	}
-	if clusterID == 0 {
-		meta.StartClusterCheck(poolConfig)
 	}
 	router := routing.NewRouter(pool, meta)
 	return &Connection{Pool: pool, Meta: meta, Router: router, Coordinator: coordinator.NewCoordinator(router, meta)}, nil
@@ -59,9 +63,15 @@ func (c *Connection) Close() {
 }
 
 type (
-	networkKey    struct{}
-	connectionKey struct{}
+	networkKey      struct{}
+	connectionKey   struct{}
+	fencedAccessKey struct{}
 )
+
+// WithFencedClusterAccess lets a Connection that is opened under the returned context use a cluster that a promotion has fenced.
+func WithFencedClusterAccess(ctx context.Context) context.Context {
+	return context.WithValue(ctx, fencedAccessKey{}, true)
+}
 
 // WithNetwork makes client.NewClient under the returned context dial through network.
 func WithNetwork(ctx context.Context, network transport.Network) context.Context {

@@ -28,7 +28,7 @@ func decodeWatchRequest(request *pb.WatchRequest) (feedPosition, error) {
 	return feedPosition{string(request.StartKey), string(request.EndKey), client.WatchOptions{
 		After: client.Timestamp(request.AfterTs), Until: client.Timestamp(request.UntilTs),
 		IncludePreviousValue: request.IncludePreviousValue, HoldName: request.HoldName,
-		HoldTTL: convertMilliseconds(request.HoldTtlMs),
+		HoldTTL: convertMilliseconds(request.HoldTtlMs), ClusterID: request.ClusterId,
 	}, request.SkipCount}, nil
 }
 
@@ -42,6 +42,7 @@ func (s *service) openFeed(ctx context.Context, request *pb.WatchRequest) (*chan
 	if err != nil {
 		return nil, err
 	}
+	position.options.ClusterID = cmp.Or(position.options.ClusterID, database.GetClusterID())
 	return s.feeds.takeFeed(database, position)
 }
 

@@ -141,6 +141,7 @@ func (f *changeFeed) advancePosition(sent []client.Change) {
 func (f *changeFeed) newPage(changes []client.Change) *pb.WatchResponse {
 	page := &pb.WatchResponse{
 		ResolvedTs: uint64(f.position.options.After), PendingCount: f.position.skipCount, Changes: make([]*pb.Change, len(changes)),
+		ClusterId: f.position.options.ClusterID,
 	}
 	messages := make([]pb.Change, len(changes))
 	for index, change := range changes {

@@ -53,7 +53,8 @@ func TestEveryProtocolWatchesTheSameChanges(t *testing.T) {
 		putTS := h.commitOperations(newSetOperation("c", "2"), newSetOperation("b", "1"), newSetOperation("a", "outside"))
 		deleteTS := h.commitOperations(&pb.Operation{Key: []byte("b"), Action: &pb.Operation_DeleteKey{DeleteKey: &pb.Empty{}}})
 		request := &pb.WatchRequest{StartKey: []byte("b"), AfterTs: afterTS, UntilTs: deleteTS, IncludePreviousValue: true}
-		expected := &pb.WatchResponse{ResolvedTs: deleteTS, Changes: []*pb.Change{
+		clusterID := fmt.Sprintf("%016x", h.cluster.Admin.Meta.GetCluster().ClusterId)
+		expected := &pb.WatchResponse{ResolvedTs: deleteTS, ClusterId: clusterID, Changes: []*pb.Change{
 			{Key: []byte("b"), Value: []byte("1"), PreviousValue: []byte{}, CommitTs: putTS},
 			{Key: []byte("c"), Value: []byte("2"), CommitTs: putTS},
 			{Key: []byte("b"), PreviousValue: []byte("1"), IsDeleted: true, CommitTs: deleteTS},

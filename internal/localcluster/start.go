@@ -237,7 +237,9 @@ func (s *starter) probeCluster(ctx context.Context) error {
 		}
 		node.NodeID = member.NodeID
 	}
-	s.cluster.ClusterID = status.ClusterID
+	if s.cluster.ClusterID = status.ClusterID; status.SuccessorClusterID != "" {
+		return nil // A promotion has made the cluster read-only.
+	}
 	_, err = session.Client.RunTransaction(ctx, func(transaction *client.Transaction) error {
 		if _, isRestoring, err := transaction.GetValue(ctx, []byte(kv.RestoreMarkerKey)); err != nil || isRestoring {
 			return err

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -30,6 +31,18 @@ func (l *leader) receiveRestoreReport(ctx context.Context, request *pb.RestoreRe
 		return err
 	}
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ReportRestore{ReportRestore: request}})
+}
+
+func (l *leader) recordLineage(ctx context.Context, request *pb.Lineage, _ *pb.Empty) error {
+	switch current := l.getState(); {
+	case !current.IsActive(version.ContinuousBackup):
+		return newRejection("a promotion needs a finalized upgrade: upgrade every node, and then run `perkv upgrade finalize`")
+	case len(request.ReplacedClusterIds) > kv.MaxReplacedClusterCount:
+		return newRejection("replaced_cluster_ids has %d ids: expected at most %d", len(request.ReplacedClusterIds), kv.MaxReplacedClusterCount)
+	case request.SuccessorClusterId == current.Genesis.ClusterId || slices.Contains(request.ReplacedClusterIds, current.Genesis.ClusterId):
+		return newRejection("cluster %016x cannot replace itself", current.Genesis.ClusterId)
+	}
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RecordLineage{RecordLineage: request}})
 }
 
 func (l *leader) checkBackupReport(runTS kv.Timestamp, size int) error {
@@ -77,7 +90,10 @@ func (l *leader) describeRestore(current state.State) *pb.RestoreRecord {
 }
 
 func (b statusBuilder) addBackups(backups []*pb.BackupRecord, restore *pb.RestoreRecord) {
-	b.Backups, b.Restore = backups, restore
+	b.Backups, b.Restore, b.Lineage = backups, restore, b.current.Lineage
+	if successorID := b.Lineage.GetSuccessorClusterId(); successorID != 0 {
+		b.addProblem("`perkv promote` has replaced this cluster with cluster %016x, so it serves no application: point them at that cluster", successorID)
+	}
 	formatLag := func(lagMs uint64) time.Duration { return time.Duration(lagMs/1000) * time.Second }
 	for _, record := range backups {
 		if record.LagMs >= maxBackupLagMs {

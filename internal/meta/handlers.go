@@ -55,6 +55,7 @@ func (s *Server) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodAcknowledgeIncidents, requireLeader(s, (*leader).acknowledgeIncidents))
 	transport.HandleFunc(s.listener, transport.MethodReportBackup, requireLeader(s, (*leader).receiveBackupReport))
 	transport.HandleFunc(s.listener, transport.MethodReportRestore, requireLeader(s, (*leader).receiveRestoreReport))
+	transport.HandleFunc(s.listener, transport.MethodRecordLineage, requireLeader(s, (*leader).recordLineage))
 	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireUnwitnessedLeader(s, (*leader).scatterRanges))
 	transport.HandleFunc(s.listener, transport.MethodGetHistory, requireHistory(s, (*eventHistory).getHistory))
 	transport.HandleFunc(s.listener, transport.MethodPullHistory, requireHistory(s, (*eventHistory).servePull))
@@ -165,7 +166,7 @@ func (m *member) describeCluster(response *pb.GetClusterResponse) {
 	current := m.machine.getState()
 	response.ClusterId, response.Settings = current.Genesis.ClusterId, current.GetSettings()
 	response.ClusterVersion, response.SlowNodeIds = m.getClusterVersion().Encode(), m.memberHealth.listSlowNodes()
-	response.Epochs = current.GetEpochs()
+	response.Epochs, response.Lineage = current.GetEpochs(), current.Lineage
 	current = m.getNewestState() // A member that waits after its restart applies nothing.
 	response.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
 	for range current.ListStores() {

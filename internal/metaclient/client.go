@@ -52,7 +52,8 @@ type Client struct {
 	cluster   atomic.Pointer[pb.GetClusterResponse]
 	leader    atomic.Pointer[member] // Never nil. Any member, while the leader is unknown.
 
-	firstEndpoint string // The one whose answer Connect has used.
+	firstAnswers []endpointAnswer // Those that Connect has received without an error.
+	clusterCheck atomic.Pointer[clusterCheck]
 
 	recoveredAddresses atomic.Pointer[[]string]
 
@@ -85,12 +86,13 @@ func Connect(
 		return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
 			"endpoints=%q: expected the host:port address of at least one meta member", endpoints)
 	}
-	address, cluster, err := findCluster(ctx, pool, endpoints, clusterID)
+	selected, answers, err := findCluster(ctx, pool, endpoints, clusterID)
 	if err != nil {
 		return nil, err
 	}
+	address, cluster := selected.address, selected.cluster
 	pool.SetClusterID(cluster.ClusterId)
-	c := &Client{pool: pool, endpoints: slices.Concat(endpoints, knownAddresses), firstEndpoint: address}
+	c := &Client{pool: pool, endpoints: slices.Concat(endpoints, knownAddresses), firstAnswers: answers}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.storeCluster(cluster)
 	c.batcher.planner.seed = maphash.MakeSeed()
@@ -112,10 +114,13 @@ func NewClusterRequest() *pb.GetClusterRequest { return &pb.GetClusterRequest{Fo
 // GetCluster returns the most recent description of the cluster. The caller must not modify it.
 func (c *Client) GetCluster() *pb.GetClusterResponse { return c.cluster.Load() }
 
-// storeCluster also makes the pool reject the nodes that a recovery has fenced.
+// storeCluster also makes the pool reject the nodes that a recovery has fenced, and a cluster that a promotion has.
 func (c *Client) storeCluster(cluster *pb.GetClusterResponse) {
 	c.pool.RaiseEpochs(cluster.Epochs)
 	c.cluster.Store(cluster)
+	if check := c.clusterCheck.Load(); check != nil && cluster.Lineage != nil {
+		_ = check.updateRefusal()
+	}
 }
 
 // Call sends an idempotent request to the meta leader, and retries failovers until ctx ends.

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +13,9 @@ import (
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+// successorWaitTimeout bounds the wait for the endpoints that are no members of the selected cluster, and may belong to its successor.
+const successorWaitTimeout = 500 * time.Millisecond
 
 // ClusterTally counts, for each cluster id, the addresses that answer with it. It has several ids if one of the addresses
 // runs on the data directory of another cluster.
@@ -54,31 +58,34 @@ func queryEndpoints(pool *transport.Pool, endpoints []string) <-chan endpointAns
 	return pending
 }
 
-// findCluster returns the address and the answer of an endpoint of the cluster with expectedID or, if that is 0, of the
-// cluster that most endpoints belong to. Endpoints that are silent for half of the time until ctx ends do not count.
+// findCluster selects the answer of an endpoint of the cluster with expectedID or, if that is 0, of the cluster that most endpoints
+// belong to. Endpoints that are silent for half of the time until ctx ends do not count, nor do those of a cluster that another has
+// replaced. It also returns every answer without an error.
 func findCluster(
 	ctx context.Context, pool *transport.Pool, endpoints []string, expectedID uint64,
-) (string, *pb.GetClusterResponse, error) {
+) (selected endpointAnswer, usable []endpointAnswer, err error) {
 	pending := queryEndpoints(pool, endpoints)
 	var answers []endpointAnswer
-	tally := ClusterTally{}
 	var halfTime <-chan time.Time
+	successorTimeout := time.After(successorWaitTimeout)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		halfTime = time.After(time.Until(deadline) / 2)
 	}
+	pendingAddresses := slices.Clone(endpoints)
 	for countsPending := true; ; {
-		pendingCount := len(endpoints) - len(answers)
+		pendingCount := len(pendingAddresses)
 		if !countsPending {
 			pendingCount = 0
 		}
-		selectedID := tally.SelectCluster(pendingCount)
-		for _, answer := range answers {
-			if answer.err == nil && answer.cluster.ClusterId == selectedID {
-				return answer.address, answer.cluster, nil
+		selectedID := cmp.Or(expectedID, tallyClusters(usable).SelectCluster(pendingCount))
+		if index := slices.IndexFunc(usable, func(answer endpointAnswer) bool { return answer.cluster.ClusterId == selectedID }); index >= 0 {
+			isForeign := func(address string) bool { return !hasMemberAddress(usable[index].cluster, address) }
+			if successorTimeout == nil || !countsPending || !slices.ContainsFunc(pendingAddresses, isForeign) {
+				return usable[index], usable, nil
 			}
 		}
-		if len(answers) == len(endpoints) {
-			return "", nil, newDiscoveryError(answers)
+		if len(pendingAddresses) == 0 {
+			return selected, nil, newDiscoveryError(answers)
 		}
 		var next endpointAnswer
 		select {
@@ -86,23 +93,56 @@ func findCluster(
 		case <-halfTime:
 			countsPending = false
 			continue
+		case <-successorTimeout:
+			successorTimeout = nil
+			continue
 		case <-ctx.Done():
-			return "", nil, retry.NewError(ctx, fmt.Sprintf("connect to endpoints %q", endpoints), nil)
+			return selected, nil, retry.NewError(ctx, fmt.Sprintf("connect to endpoints %q", endpoints), nil)
 		}
+		index := slices.Index(pendingAddresses, next.address)
+		pendingAddresses = slices.Delete(pendingAddresses, index, index+1)
 		switch {
 		case next.err != nil:
 		case next.cluster.ClusterId == 0:
 			next.err = kv.NewError(pb.Code_CODE_NOT_INITIALIZED, NotInitializedMessage)
-		case expectedID == 0:
-			tally[next.cluster.ClusterId]++
-		case next.cluster.ClusterId == expectedID:
-			return next.address, next.cluster, nil
 		default:
-			next.err = kv.NewError(pb.Code_CODE_WRONG_CLUSTER, "it belongs to another cluster: cluster_id=%016x: expected %016x",
-				next.cluster.ClusterId, expectedID)
+			if usable = append(usable, next); expectedID != 0 && next.cluster.ClusterId != expectedID {
+				next.err = kv.NewError(pb.Code_CODE_WRONG_CLUSTER, "it belongs to another cluster: cluster_id=%016x: expected %016x",
+					next.cluster.ClusterId, expectedID)
+			}
 		}
 		answers = append(answers, next)
 	}
+}
+
+// hasMemberAddress reports whether address is or was that of a member of cluster.
+func hasMemberAddress(cluster *pb.GetClusterResponse, address string) bool {
+	return slices.Contains(cluster.FormerMemberAddresses, address) ||
+		slices.ContainsFunc(cluster.Members, func(node *pb.NodeAddress) bool { return node.Address == address })
+}
+
+// tallyClusters counts answers, except those of a cluster that the cluster of another answer has replaced.
+func tallyClusters(answers []endpointAnswer) ClusterTally {
+	tally := ClusterTally{}
+	for _, answer := range answers {
+		tally[answer.cluster.ClusterId]++
+	}
+	for _, answer := range answers {
+		if findSuccessor(answer.cluster, answers) != 0 {
+			delete(tally, answer.cluster.ClusterId)
+		}
+	}
+	return tally
+}
+
+// findSuccessor returns the id of a cluster in answers that has replaced cluster, or 0.
+func findSuccessor(cluster *pb.GetClusterResponse, answers []endpointAnswer) uint64 {
+	for _, answer := range answers {
+		if kv.IsReplacedBy(cluster, answer.cluster) {
+			return answer.cluster.ClusterId
+		}
+	}
+	return 0
 }
 
 // newDiscoveryError has CODE_WRONG_CLUSTER only if the endpoints disagree, or most of them are of an unexpected cluster.

@@ -14,12 +14,13 @@ import (
 // use StartClusterCheck. pool must present no cluster id.
 func SelectClusterToJoin(ctx context.Context, pool *transport.Pool, endpoints []string) (clusterID uint64, err error) {
 	endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
-	address, cluster, err := findCluster(ctx, pool, endpoints, 0)
+	selected, _, err := findCluster(ctx, pool, endpoints, 0)
 	if kv.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) { // A member that starts later may end the tie.
 		return 0, kv.NewError(pb.Code_CODE_UNAVAILABLE, "%v", err)
 	} else if err != nil {
 		return 0, err
 	}
+	address, cluster := selected.address, selected.cluster
 	ownAddresses := []string{address}
 	// A stray member of an earlier cluster can list the same addresses, but has no leader.
 	if cluster.LeaderAddress != "" {

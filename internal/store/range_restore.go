@@ -16,8 +16,8 @@ import (
 // The state only advances, which makes a delayed request of a replaced restore harmless. See journal/continuous-backup.md.
 
 func (s *store) serveSetRestoreState(ctx context.Context, request *pb.SetRestoreStateRequest, response *pb.SetRestoreStateResponse) error {
-	if phase := request.State.GetPhase(); phase < pb.RestorePhase_RESTORE_PHASE_LOADING || phase > pb.RestorePhase_RESTORE_PHASE_FINISHED {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "restore phase=%d: expected 1 to 3", phase)
+	if phase := request.State.GetPhase(); phase < pb.RestorePhase_RESTORE_PHASE_LOADING || phase > pb.RestorePhase_RESTORE_PHASE_REPLACED {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "restore phase=%d: expected 1 to 4", phase)
 	}
 	if !s.features.IsActive(version.ContinuousBackup) {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "store %s has not learnt that the upgrade is finalized", s.config.AdvertiseAddress)
@@ -28,13 +28,18 @@ func (s *store) serveSetRestoreState(ctx context.Context, request *pb.SetRestore
 	}
 	response.EndKey = view.descriptor.EndKey
 	err = view.proposeMessage(commandRestoreState, request.State)
-	if err == nil && request.State.Phase == pb.RestorePhase_RESTORE_PHASE_LOADING {
+	if err == nil && excludesEarlierWriters(request.State) {
 		err = view.excludeOtherWriters()
 	}
 	if errors.Is(err, errViewChanged) {
 		return s.newInterruptedError()
 	}
 	return err
+}
+
+// excludesEarlierWriters reports whether state, which may be nil, can follow a state that admits the writes of applications.
+func excludesEarlierWriters(state *pb.RestoreState) bool {
+	return state.GetPhase() == pb.RestorePhase_RESTORE_PHASE_LOADING || state.GetPhase() == pb.RestorePhase_RESTORE_PHASE_REPLACED
 }
 
 // excludeOtherWriters succeeds once every write that the range had admitted before its protection has ended. The barrier rejects
@@ -47,7 +52,7 @@ func (v *rangeView) excludeOtherWriters() error {
 	switch current := v.view.Load(); {
 	case current.leadership != v.leadership || current.descriptor.Version != v.descriptor.Version+1:
 		return errViewChanged // A split may have taken locks to another range.
-	case len(locks) > 0 && current.isLoadingRestore():
+	case len(locks) > 0 && excludesEarlierWriters(current.descriptor.Restore):
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the transaction with start_ts=%d has locked key=%.64q: stop the applications "+
 			"that use this cluster", locks[0].StartTS, locks[0].Key)
 	}
@@ -79,6 +84,8 @@ func (v *rangeView) checkRestoreRead(isRestore bool) error {
 // checkRestoreWrite rejects a write to a protected range.
 func (v *rangeView) checkRestoreWrite(isRestore bool) error {
 	switch phase := v.descriptor.Restore.GetPhase(); {
+	case phase == pb.RestorePhase_RESTORE_PHASE_REPLACED:
+		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED, "the cluster is read-only, because `perkv promote` has replaced it: see `perkv status`")
 	case isRestore:
 	case phase == pb.RestorePhase_RESTORE_PHASE_LOADING:
 		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED, "the cluster is read-only until `perkv restore` has finished: see `perkv status`")

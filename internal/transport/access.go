@@ -41,7 +41,7 @@ func getRequiredRole(method Method) security.Role {
 	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
 		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost, MethodDeclareMemberLost,
 		MethodChangeSetting, MethodMaintainNode, MethodAcknowledgeIncidents, MethodFinalizeUpgrade,
-		MethodSetRestoreState, MethodReportRestore:
+		MethodSetRestoreState, MethodReportRestore, MethodRecordLineage:
 		return security.RoleAdmin
 	case MethodInspectStore, MethodRebuildRanges, MethodScanTransactions, MethodSealStore, MethodRecordRecovery, MethodInspectMember,
 		MethodRebuildMeta:

@@ -112,7 +112,7 @@ func TestConnectionEndsWhenEitherSideReplacesItsAuthority(t *testing.T) {
 func TestEachRoleMayCallExactlyItsMethods(t *testing.T) {
 	readOnly := []int{1, 2, 30, 46, 53, 60, 61, 64, 66, 68, 69, 73, 74, 77, 78, 87, 90}
 	client := slices.Concat(readOnly, []int{3, 4, 5, 6, 7, 8, 9, 10, 20, 24, 27, 32, 33, 34, 37, 38, 39, 76, 110})
-	admin := slices.Concat(client, []int{11, 12, 13, 15, 65, 67, 75, 85, 86, 92, 93, 98, 104}, []int{21, 22, 23, 57, 95, 96, 99}, []int{58, 111})
+	admin := slices.Concat(client, []int{11, 12, 13, 15, 65, 67, 75, 85, 86, 92, 93, 98, 104}, []int{21, 22, 23, 57, 95, 96, 99}, []int{58, 109, 111})
 	for role, allowed := range map[security.Role][]int{
 		security.RoleReadOnly: readOnly, security.RoleClient: client, security.RoleAdmin: admin, security.RoleNode: nil,
 	} {

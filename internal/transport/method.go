@@ -99,6 +99,7 @@ const (
 	MethodAcknowledgeIncidents Method = 98  // AcknowledgeIncidentsRequest, Empty.
 	MethodFinalizeUpgrade      Method = 104 // Empty, ClusterVersion.
 
+	MethodRecordLineage Method = 109 // Lineage, Empty.
 	MethodReportBackup  Method = 110 // ReportBackupRequest, Empty.
 	MethodReportRestore Method = 111 // RestoreRecord, Empty.
 )

@@ -1712,8 +1712,10 @@ type WatchRequest struct {
 	IncludePreviousValue bool                   `protobuf:"varint,5,opt,name=include_previous_value,json=includePreviousValue,proto3" json:"include_previous_value,omitempty"`
 	SkipCount            uint32                 `protobuf:"varint,6,opt,name=skip_count,json=skipCount,proto3" json:"skip_count,omitempty"` // The last pending_count, if the caller has kept those changes.
 	// Only for WatchPage: a hold that keeps after_ts readable until hold_ttl_ms after the last call. It requires the client role.
-	HoldName      string `protobuf:"bytes,7,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
-	HoldTtlMs     uint64 `protobuf:"varint,8,opt,name=hold_ttl_ms,json=holdTtlMs,proto3" json:"hold_ttl_ms,omitempty"`
+	HoldName  string `protobuf:"bytes,7,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
+	HoldTtlMs uint64 `protobuf:"varint,8,opt,name=hold_ttl_ms,json=holdTtlMs,proto3" json:"hold_ttl_ms,omitempty"`
+	// The cluster_id that came with after_ts. Another cluster, such as a promoted standby, rejects that cursor as too old.
+	ClusterId     string `protobuf:"bytes,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1804,6 +1806,13 @@ func (x *WatchRequest) GetHoldTtlMs() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1887,6 +1896,7 @@ type WatchResponse struct {
 	// 0 unless a commit exceeds one message (3 MiB). It then counts the changes of that commit that have been sent so far,
 	// which are above resolved_ts. The commit is complete in the first message whose pending_count is 0.
 	PendingCount  uint32 `protobuf:"varint,3,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // Of the cluster to which resolved_ts belongs.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1940,6 +1950,13 @@ func (x *WatchResponse) GetPendingCount() uint32 {
 		return x.PendingCount
 	}
 	return 0
+}
+
+func (x *WatchResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type CreateHoldRequest struct {
@@ -3018,7 +3035,7 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\fcommit_token\x18\x01 \x01(\tR\vcommitToken\"R\n" +
 	"\x15ResolveCommitResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"\x8c\x02\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"\xab\x02\n" +
 	"\fWatchRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x19\n" +
@@ -3028,7 +3045,9 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
 	"skip_count\x18\x06 \x01(\rR\tskipCount\x12\x1b\n" +
 	"\thold_name\x18\a \x01(\tR\bholdName\x12\x1e\n" +
-	"\vhold_ttl_ms\x18\b \x01(\x04R\tholdTtlMs\"\xab\x01\n" +
+	"\vhold_ttl_ms\x18\b \x01(\x04R\tholdTtlMs\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\t \x01(\tR\tclusterId\"\xab\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12*\n" +
@@ -3036,12 +3055,14 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12\x1b\n" +
 	"\tcommit_ts\x18\x05 \x01(\x04R\bcommitTsB\x11\n" +
-	"\x0f_previous_value\"\x81\x01\n" +
+	"\x0f_previous_value\"\xa0\x01\n" +
 	"\rWatchResponse\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.perkv.v1.ChangeR\achanges\x12\x1f\n" +
 	"\vresolved_ts\x18\x02 \x01(\x04R\n" +
 	"resolvedTs\x12#\n" +
-	"\rpending_count\x18\x03 \x01(\rR\fpendingCount\"\x85\x01\n" +
+	"\rpending_count\x18\x03 \x01(\rR\fpendingCount\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\x85\x01\n" +
 	"\x11CreateHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\aread_ts\x18\x02 \x01(\x04H\x00R\x06readTs\x12\"\n" +

@@ -30,6 +30,7 @@ const (
 	RestorePhase_RESTORE_PHASE_LOADING  RestorePhase = 1 // Only the restore reads and writes.
 	RestorePhase_RESTORE_PHASE_STANDBY  RestorePhase = 2 // Only the restore writes.
 	RestorePhase_RESTORE_PHASE_FINISHED RestorePhase = 3
+	RestorePhase_RESTORE_PHASE_REPLACED RestorePhase = 4 // A standby of this cluster was promoted. Nobody writes. restore_ts has its maximum.
 )
 
 // Enum value maps for RestorePhase.
@@ -39,12 +40,14 @@ var (
 		1: "RESTORE_PHASE_LOADING",
 		2: "RESTORE_PHASE_STANDBY",
 		3: "RESTORE_PHASE_FINISHED",
+		4: "RESTORE_PHASE_REPLACED",
 	}
 	RestorePhase_value = map[string]int32{
 		"RESTORE_PHASE_NONE":     0,
 		"RESTORE_PHASE_LOADING":  1,
 		"RESTORE_PHASE_STANDBY":  2,
 		"RESTORE_PHASE_FINISHED": 3,
+		"RESTORE_PHASE_REPLACED": 4,
 	}
 )
 
@@ -1402,6 +1405,67 @@ func (x *RecoveryEpochs) GetMetaEpoch() uint32 {
 	return 0
 }
 
+// Lineage records the promotions that have led to a cluster, and the one that has replaced it. A standby has that of its source.
+type Lineage struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	PromotionEpoch     uint32                 `protobuf:"varint,1,opt,name=promotion_epoch,json=promotionEpoch,proto3" json:"promotion_epoch,omitempty"`                       // Raised by each promotion.
+	ReplacedClusterIds []uint64               `protobuf:"fixed64,2,rep,packed,name=replaced_cluster_ids,json=replacedClusterIds,proto3" json:"replaced_cluster_ids,omitempty"` // The sources of the last promotions, oldest first.
+	SuccessorClusterId uint64                 `protobuf:"fixed64,3,opt,name=successor_cluster_id,json=successorClusterId,proto3" json:"successor_cluster_id,omitempty"`        // Not 0 once a promotion has begun to fence this cluster.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_perkvpb_common_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Lineage) GetPromotionEpoch() uint32 {
+	if x != nil {
+		return x.PromotionEpoch
+	}
+	return 0
+}
+
+func (x *Lineage) GetReplacedClusterIds() []uint64 {
+	if x != nil {
+		return x.ReplacedClusterIds
+	}
+	return nil
+}
+
+func (x *Lineage) GetSuccessorClusterId() uint64 {
+	if x != nil {
+		return x.SuccessorClusterId
+	}
+	return 0
+}
+
 // RangeRecovery records that a plan of `perkv recover apply` has begun.
 type RangeRecovery struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1415,7 +1479,7 @@ type RangeRecovery struct {
 
 func (x *RangeRecovery) Reset() {
 	*x = RangeRecovery{}
-	mi := &file_perkvpb_common_proto_msgTypes[18]
+	mi := &file_perkvpb_common_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1491,7 @@ func (x *RangeRecovery) String() string {
 func (*RangeRecovery) ProtoMessage() {}
 
 func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[18]
+	mi := &file_perkvpb_common_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1504,7 @@ func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecovery.ProtoReflect.Descriptor instead.
 func (*RangeRecovery) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{18}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeRecovery) GetStoreEpoch() uint32 {
@@ -1482,7 +1546,7 @@ type RecoveryBounds struct {
 
 func (x *RecoveryBounds) Reset() {
 	*x = RecoveryBounds{}
-	mi := &file_perkvpb_common_proto_msgTypes[19]
+	mi := &file_perkvpb_common_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1558,7 @@ func (x *RecoveryBounds) String() string {
 func (*RecoveryBounds) ProtoMessage() {}
 
 func (x *RecoveryBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[19]
+	mi := &file_perkvpb_common_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1571,7 @@ func (x *RecoveryBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryBounds.ProtoReflect.Descriptor instead.
 func (*RecoveryBounds) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{19}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryBounds) GetCompleteTs() uint64 {
@@ -1630,7 +1694,11 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\vstore_epoch\x18\x01 \x01(\rR\n" +
 	"storeEpoch\x12\x1d\n" +
 	"\n" +
-	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\"\xc3\x01\n" +
+	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\"\x96\x01\n" +
+	"\aLineage\x12'\n" +
+	"\x0fpromotion_epoch\x18\x01 \x01(\rR\x0epromotionEpoch\x120\n" +
+	"\x14replaced_cluster_ids\x18\x02 \x03(\x06R\x12replacedClusterIds\x120\n" +
+	"\x14successor_cluster_id\x18\x03 \x01(\x06R\x12successorClusterId\"\xc3\x01\n" +
 	"\rRangeRecovery\x12\x1f\n" +
 	"\vstore_epoch\x18\x01 \x01(\rR\n" +
 	"storeEpoch\x12\x1f\n" +
@@ -1641,12 +1709,13 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0eRecoveryBounds\x12\x1f\n" +
 	"\vcomplete_ts\x18\x01 \x01(\x04R\n" +
 	"completeTs\x12$\n" +
-	"\x0elast_commit_ts\x18\x02 \x01(\x04R\flastCommitTs*x\n" +
+	"\x0elast_commit_ts\x18\x02 \x01(\x04R\flastCommitTs*\x94\x01\n" +
 	"\fRestorePhase\x12\x16\n" +
 	"\x12RESTORE_PHASE_NONE\x10\x00\x12\x19\n" +
 	"\x15RESTORE_PHASE_LOADING\x10\x01\x12\x19\n" +
 	"\x15RESTORE_PHASE_STANDBY\x10\x02\x12\x1a\n" +
-	"\x16RESTORE_PHASE_FINISHED\x10\x03*\xa1\x04\n" +
+	"\x16RESTORE_PHASE_FINISHED\x10\x03\x12\x1a\n" +
+	"\x16RESTORE_PHASE_REPLACED\x10\x04*\xa1\x04\n" +
 	"\x04Code\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -1686,7 +1755,7 @@ func file_perkvpb_common_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_perkvpb_common_proto_goTypes = []any{
 	(RestorePhase)(0),            // 0: perkv.cluster.RestorePhase
 	(Code)(0),                    // 1: perkv.cluster.Code
@@ -1708,8 +1777,9 @@ var file_perkvpb_common_proto_goTypes = []any{
 	(*FinalLogs)(nil),            // 17: perkv.cluster.FinalLogs
 	(*ResumptionRecord)(nil),     // 18: perkv.cluster.ResumptionRecord
 	(*RecoveryEpochs)(nil),       // 19: perkv.cluster.RecoveryEpochs
-	(*RangeRecovery)(nil),        // 20: perkv.cluster.RangeRecovery
-	(*RecoveryBounds)(nil),       // 21: perkv.cluster.RecoveryBounds
+	(*Lineage)(nil),              // 20: perkv.cluster.Lineage
+	(*RangeRecovery)(nil),        // 21: perkv.cluster.RangeRecovery
+	(*RecoveryBounds)(nil),       // 22: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_common_proto_depIdxs = []int32{
 	3,  // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
@@ -1727,7 +1797,7 @@ var file_perkvpb_common_proto_depIdxs = []int32{
 	16, // 12: perkv.cluster.FinalLogs.logs:type_name -> perkv.cluster.FinalLog
 	15, // 13: perkv.cluster.ResumptionRecord.vote_floor:type_name -> perkv.cluster.EntryId
 	17, // 14: perkv.cluster.ResumptionRecord.final_logs:type_name -> perkv.cluster.FinalLogs
-	21, // 15: perkv.cluster.RangeRecovery.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	22, // 15: perkv.cluster.RangeRecovery.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1746,7 +1816,7 @@ func file_perkvpb_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_common_proto_rawDesc), len(file_perkvpb_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

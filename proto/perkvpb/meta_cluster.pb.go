@@ -34,6 +34,7 @@ type GetClusterResponse struct {
 	ClusterVersion        *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	MemberVersion         *NodeVersion           `protobuf:"bytes,101,opt,name=member_version,json=memberVersion,proto3" json:"member_version,omitempty"` // Of the responding member. Only GetCluster sets it.
 	Epochs                *RecoveryEpochs        `protobuf:"bytes,245,opt,name=epochs,proto3" json:"epochs,omitempty"`                                    // Absent before the first recovery.
+	Lineage               *Lineage               `protobuf:"bytes,312,opt,name=lineage,proto3" json:"lineage,omitempty"`                                  // Absent before the first promotion.
 	StoreCount            uint32                 `protobuf:"varint,270,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`         // Stores pace their retries by it. It is 0 from an earlier release.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -128,6 +129,13 @@ func (x *GetClusterResponse) GetMemberVersion() *NodeVersion {
 func (x *GetClusterResponse) GetEpochs() *RecoveryEpochs {
 	if x != nil {
 		return x.Epochs
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -550,7 +558,7 @@ var File_perkvpb_meta_cluster_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x15perkvpb/version.proto\"\x8e\x04\n" +
+	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x15perkvpb/version.proto\"\xc1\x04\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x124\n" +
@@ -561,7 +569,8 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\rslow_node_ids\x18\x98\x02 \x03(\rR\vslowNodeIds\x12F\n" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12A\n" +
 	"\x0emember_version\x18e \x01(\v2\x1a.perkv.cluster.NodeVersionR\rmemberVersion\x126\n" +
-	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x12 \n" +
+	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x121\n" +
+	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineage\x12 \n" +
 	"\vstore_count\x18\x8e\x02 \x01(\rR\n" +
 	"storeCount\"y\n" +
 	"\vInitRequest\x12:\n" +
@@ -621,7 +630,8 @@ var file_perkvpb_meta_cluster_proto_goTypes = []any{
 	(*ClusterVersion)(nil),        // 9: perkv.cluster.ClusterVersion
 	(*NodeVersion)(nil),           // 10: perkv.cluster.NodeVersion
 	(*RecoveryEpochs)(nil),        // 11: perkv.cluster.RecoveryEpochs
-	(*LogPosition)(nil),           // 12: perkv.cluster.LogPosition
+	(*Lineage)(nil),               // 12: perkv.cluster.Lineage
+	(*LogPosition)(nil),           // 13: perkv.cluster.LogPosition
 }
 var file_perkvpb_meta_cluster_proto_depIdxs = []int32{
 	7,  // 0: perkv.cluster.GetClusterResponse.members:type_name -> perkv.cluster.NodeAddress
@@ -629,19 +639,20 @@ var file_perkvpb_meta_cluster_proto_depIdxs = []int32{
 	9,  // 2: perkv.cluster.GetClusterResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
 	10, // 3: perkv.cluster.GetClusterResponse.member_version:type_name -> perkv.cluster.NodeVersion
 	11, // 4: perkv.cluster.GetClusterResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	8,  // 5: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
-	7,  // 6: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
-	12, // 7: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	10, // 8: perkv.cluster.RegisterStoreRequest.version:type_name -> perkv.cluster.NodeVersion
-	12, // 9: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
-	8,  // 10: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	9,  // 11: perkv.cluster.RegisterStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	11, // 12: perkv.cluster.RegisterStoreResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 5: perkv.cluster.GetClusterResponse.lineage:type_name -> perkv.cluster.Lineage
+	8,  // 6: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
+	7,  // 7: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
+	13, // 8: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
+	10, // 9: perkv.cluster.RegisterStoreRequest.version:type_name -> perkv.cluster.NodeVersion
+	13, // 10: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
+	8,  // 11: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	9,  // 12: perkv.cluster.RegisterStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	11, // 13: perkv.cluster.RegisterStoreResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_cluster_proto_init() }

@@ -670,6 +670,7 @@ type MetaState struct {
 	RangeRecovery                *RangeRecovery         `protobuf:"bytes,245,opt,name=range_recovery,json=rangeRecovery,proto3" json:"range_recovery,omitempty"`    // The last one.
 	Backups                      []*BackupRecord        `protobuf:"bytes,310,rep,name=backups,proto3" json:"backups,omitempty"`
 	Restore                      *RestoreRecord         `protobuf:"bytes,311,opt,name=restore,proto3" json:"restore,omitempty"`
+	Lineage                      *Lineage               `protobuf:"bytes,312,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
@@ -952,6 +953,13 @@ func (x *MetaState) GetBackups() []*BackupRecord {
 func (x *MetaState) GetRestore() *RestoreRecord {
 	if x != nil {
 		return x.Restore
+	}
+	return nil
+}
+
+func (x *MetaState) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -1419,6 +1427,7 @@ type MetaCommand struct {
 	//	*MetaCommand_RecordRecovery
 	//	*MetaCommand_ReportBackup
 	//	*MetaCommand_ReportRestore
+	//	*MetaCommand_RecordLineage
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1713,6 +1722,15 @@ func (x *MetaCommand) GetReportRestore() *RestoreRecord {
 	return nil
 }
 
+func (x *MetaCommand) GetRecordLineage() *Lineage {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_RecordLineage); ok {
+			return x.RecordLineage
+		}
+	}
+	return nil
+}
+
 type isMetaCommand_Command interface {
 	isMetaCommand_Command()
 }
@@ -1829,6 +1847,10 @@ type MetaCommand_ReportRestore struct {
 	ReportRestore *RestoreRecord `protobuf:"bytes,311,opt,name=report_restore,json=reportRestore,proto3,oneof"`
 }
 
+type MetaCommand_RecordLineage struct {
+	RecordLineage *Lineage `protobuf:"bytes,312,opt,name=record_lineage,json=recordLineage,proto3,oneof"`
+}
+
 func (*MetaCommand_Tick) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseOracleBound) isMetaCommand_Command() {}
@@ -1884,6 +1906,8 @@ func (*MetaCommand_RecordRecovery) isMetaCommand_Command() {}
 func (*MetaCommand_ReportBackup) isMetaCommand_Command() {}
 
 func (*MetaCommand_ReportRestore) isMetaCommand_Command() {}
+
+func (*MetaCommand_RecordLineage) isMetaCommand_Command() {}
 
 type ProbeMemberRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2384,7 +2408,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xe3\x0e\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\x96\x0f\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -2426,7 +2450,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12D\n" +
 	"\x0erange_recovery\x18\xf5\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecovery\x126\n" +
 	"\abackups\x18\xb6\x02 \x03(\v2\x1b.perkv.cluster.BackupRecordR\abackups\x127\n" +
-	"\arestore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordR\arestoreJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
+	"\arestore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordR\arestore\x121\n" +
+	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineageJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
 	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\x12\x16\n" +
@@ -2464,7 +2489,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\bincident\x18\x01 \x01(\v2\x17.perkv.cluster.IncidentR\bincident\x12J\n" +
 	"\x0fdiscarded_state\x18\x02 \x01(\v2!.perkv.cluster.DiscardedMetaStateR\x0ediscardedState\"I\n" +
 	"\x0eIncidentOutbox\x127\n" +
-	"\areports\x18\x01 \x03(\v2\x1d.perkv.cluster.IncidentReportR\areports\"\xb9\r\n" +
+	"\areports\x18\x01 \x03(\v2\x1d.perkv.cluster.IncidentReportR\areports\"\xfb\r\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -2498,7 +2523,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x15raise_cluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionH\x00R\x13raiseClusterVersion\x12P\n" +
 	"\x0frecord_recovery\x18\xf5\x01 \x01(\v2$.perkv.cluster.RecordRecoveryRequestH\x00R\x0erecordRecovery\x12J\n" +
 	"\rreport_backup\x18\xb6\x02 \x01(\v2\".perkv.cluster.ReportBackupRequestH\x00R\freportBackup\x12F\n" +
-	"\x0ereport_restore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordH\x00R\rreportRestoreB\t\n" +
+	"\x0ereport_restore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordH\x00R\rreportRestore\x12@\n" +
+	"\x0erecord_lineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageH\x00R\rrecordLineageB\t\n" +
 	"\acommand\"\xd6\x01\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
@@ -2608,16 +2634,17 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*RangeRecovery)(nil),               // 31: perkv.cluster.RangeRecovery
 	(*BackupRecord)(nil),                // 32: perkv.cluster.BackupRecord
 	(*RestoreRecord)(nil),               // 33: perkv.cluster.RestoreRecord
-	(*NodeVersion)(nil),                 // 34: perkv.cluster.NodeVersion
-	(*Hold)(nil),                        // 35: perkv.cluster.Hold
-	(*AdministrationChange)(nil),        // 36: perkv.cluster.AdministrationChange
-	(*AcknowledgeIncidentsRequest)(nil), // 37: perkv.cluster.AcknowledgeIncidentsRequest
-	(*UpdateFencesRequest)(nil),         // 38: perkv.cluster.UpdateFencesRequest
-	(*ReportBackupRequest)(nil),         // 39: perkv.cluster.ReportBackupRequest
-	(*GetClusterResponse)(nil),          // 40: perkv.cluster.GetClusterResponse
-	(*HealthReport)(nil),                // 41: perkv.cluster.HealthReport
-	(*EntryId)(nil),                     // 42: perkv.cluster.EntryId
-	(*RecoveryBounds)(nil),              // 43: perkv.cluster.RecoveryBounds
+	(*Lineage)(nil),                     // 34: perkv.cluster.Lineage
+	(*NodeVersion)(nil),                 // 35: perkv.cluster.NodeVersion
+	(*Hold)(nil),                        // 36: perkv.cluster.Hold
+	(*AdministrationChange)(nil),        // 37: perkv.cluster.AdministrationChange
+	(*AcknowledgeIncidentsRequest)(nil), // 38: perkv.cluster.AcknowledgeIncidentsRequest
+	(*UpdateFencesRequest)(nil),         // 39: perkv.cluster.UpdateFencesRequest
+	(*ReportBackupRequest)(nil),         // 40: perkv.cluster.ReportBackupRequest
+	(*GetClusterResponse)(nil),          // 41: perkv.cluster.GetClusterResponse
+	(*HealthReport)(nil),                // 42: perkv.cluster.HealthReport
+	(*EntryId)(nil),                     // 43: perkv.cluster.EntryId
+	(*RecoveryBounds)(nil),              // 44: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
@@ -2645,53 +2672,55 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	31, // 22: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
 	32, // 23: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
 	33, // 24: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
-	5,  // 25: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	26, // 26: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 27: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 28: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	34, // 29: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 30: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	35, // 31: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
-	30, // 32: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	22, // 33: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	25, // 34: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
-	14, // 35: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
-	15, // 36: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
-	12, // 37: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 38: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 39: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	27, // 40: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 41: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	36, // 42: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
-	1,  // 43: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 44: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	15, // 45: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
-	37, // 46: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
-	38, // 47: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 48: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	30, // 49: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	21, // 50: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
-	39, // 51: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
-	33, // 52: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
-	34, // 53: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 54: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 55: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	40, // 56: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 57: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	26, // 58: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	41, // 59: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
-	10, // 60: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	42, // 61: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
-	42, // 62: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	34, // 63: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 64: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	25, // 65: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
-	43, // 66: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	34, // 25: perkv.cluster.MetaState.lineage:type_name -> perkv.cluster.Lineage
+	5,  // 26: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	26, // 27: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 28: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 29: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	35, // 30: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 31: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	36, // 32: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
+	30, // 33: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	22, // 34: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	25, // 35: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
+	14, // 36: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
+	15, // 37: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
+	12, // 38: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 39: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 40: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	27, // 41: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 42: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	37, // 43: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 44: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 45: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	15, // 46: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
+	38, // 47: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
+	39, // 48: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 49: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	30, // 50: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	21, // 51: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
+	40, // 52: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
+	33, // 53: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
+	34, // 54: perkv.cluster.MetaCommand.record_lineage:type_name -> perkv.cluster.Lineage
+	35, // 55: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 56: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 57: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	41, // 58: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 59: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	26, // 60: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	42, // 61: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
+	10, // 62: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	43, // 63: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	43, // 64: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	35, // 65: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 66: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	25, // 67: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
+	44, // 68: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -2737,6 +2766,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_RecordRecovery)(nil),
 		(*MetaCommand_ReportBackup)(nil),
 		(*MetaCommand_ReportRestore)(nil),
+		(*MetaCommand_RecordLineage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

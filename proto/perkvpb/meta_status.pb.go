@@ -276,6 +276,7 @@ type GetStatusResponse struct {
 	RangeRecovery             *RangeRecovery         `protobuf:"bytes,246,opt,name=range_recovery,json=rangeRecovery,proto3" json:"range_recovery,omitempty"`
 	Backups                   []*BackupRecord        `protobuf:"bytes,310,rep,name=backups,proto3" json:"backups,omitempty"`
 	Restore                   *RestoreRecord         `protobuf:"bytes,311,opt,name=restore,proto3" json:"restore,omitempty"`
+	Lineage                   *Lineage               `protobuf:"bytes,312,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -499,6 +500,13 @@ func (x *GetStatusResponse) GetRestore() *RestoreRecord {
 	return nil
 }
 
+func (x *GetStatusResponse) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type ListRangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
@@ -626,8 +634,7 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12&\n" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
-	"\fis_available\x18< \x01(\bR\visAvailable\"\xee\n" +
-	"\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\"\xa1\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -660,7 +667,8 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x12D\n" +
 	"\x0erange_recovery\x18\xf6\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecovery\x126\n" +
 	"\abackups\x18\xb6\x02 \x03(\v2\x1b.perkv.cluster.BackupRecordR\abackups\x127\n" +
-	"\arestore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordR\arestore\"F\n" +
+	"\arestore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordR\arestore\x121\n" +
+	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineage\"F\n" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"H\n" +
@@ -699,6 +707,7 @@ var file_perkvpb_meta_status_proto_goTypes = []any{
 	(*RangeRecovery)(nil),      // 15: perkv.cluster.RangeRecovery
 	(*BackupRecord)(nil),       // 16: perkv.cluster.BackupRecord
 	(*RestoreRecord)(nil),      // 17: perkv.cluster.RestoreRecord
+	(*Lineage)(nil),            // 18: perkv.cluster.Lineage
 }
 var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	5,  // 0: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
@@ -717,12 +726,13 @@ var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	15, // 13: perkv.cluster.GetStatusResponse.range_recovery:type_name -> perkv.cluster.RangeRecovery
 	16, // 14: perkv.cluster.GetStatusResponse.backups:type_name -> perkv.cluster.BackupRecord
 	17, // 15: perkv.cluster.GetStatusResponse.restore:type_name -> perkv.cluster.RestoreRecord
-	1,  // 16: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 16: perkv.cluster.GetStatusResponse.lineage:type_name -> perkv.cluster.Lineage
+	1,  // 17: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_status_proto_init() }

@@ -728,6 +728,7 @@ type MetaSummary struct {
 	OutcomeGcSafePoint uint64                 `protobuf:"varint,13,opt,name=outcome_gc_safe_point,json=outcomeGcSafePoint,proto3" json:"outcome_gc_safe_point,omitempty"`
 	Epochs             *RecoveryEpochs        `protobuf:"bytes,14,opt,name=epochs,proto3" json:"epochs,omitempty"`
 	HoldCount          uint32                 `protobuf:"varint,15,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
+	Lineage            *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -865,6 +866,13 @@ func (x *MetaSummary) GetHoldCount() uint32 {
 		return x.HoldCount
 	}
 	return 0
+}
+
+func (x *MetaSummary) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // SealStoreRequest makes a store reject every meta group from before meta_epoch, and look for meta at meta_addresses. The response
@@ -1144,7 +1152,7 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\x18ScanTransactionsResponse\x12:\n" +
 	"\arecords\x18\x01 \x03(\v2 .perkv.cluster.TransactionRecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x02 \x01(\fR\tresumeKey\"\x9a\x05\n" +
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\"\xcc\x05\n" +
 	"\vMetaSummary\x12,\n" +
 	"\x05entry\x18\x01 \x01(\v2\x16.perkv.cluster.EntryIdR\x05entry\x12!\n" +
 	"\foracle_bound\x18\x02 \x01(\x04R\voracleBound\x12,\n" +
@@ -1163,7 +1171,8 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\x15outcome_gc_safe_point\x18\r \x01(\x04R\x12outcomeGcSafePoint\x125\n" +
 	"\x06epochs\x18\x0e \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x12\x1d\n" +
 	"\n" +
-	"hold_count\x18\x0f \x01(\rR\tholdCount\"q\n" +
+	"hold_count\x18\x0f \x01(\rR\tholdCount\x120\n" +
+	"\alineage\x18\x10 \x01(\v2\x16.perkv.cluster.LineageR\alineage\"q\n" +
 	"\x10SealStoreRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -1226,7 +1235,8 @@ var file_perkvpb_recovery_proto_goTypes = []any{
 	(*LogPositions)(nil),             // 19: perkv.cluster.LogPositions
 	(*WitnessSets)(nil),              // 20: perkv.cluster.WitnessSets
 	(*ClusterSettings)(nil),          // 21: perkv.cluster.ClusterSettings
-	(*MetaState)(nil),                // 22: perkv.cluster.MetaState
+	(*Lineage)(nil),                  // 22: perkv.cluster.Lineage
+	(*MetaState)(nil),                // 23: perkv.cluster.MetaState
 }
 var file_perkvpb_recovery_proto_depIdxs = []int32{
 	14, // 0: perkv.cluster.ReplicaSummary.range:type_name -> perkv.cluster.RangeDescriptor
@@ -1247,15 +1257,16 @@ var file_perkvpb_recovery_proto_depIdxs = []int32{
 	20, // 15: perkv.cluster.MetaSummary.witnesses:type_name -> perkv.cluster.WitnessSets
 	21, // 16: perkv.cluster.MetaSummary.settings:type_name -> perkv.cluster.ClusterSettings
 	17, // 17: perkv.cluster.MetaSummary.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	16, // 18: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	18, // 19: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	22, // 20: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
-	22, // 21: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	22, // 18: perkv.cluster.MetaSummary.lineage:type_name -> perkv.cluster.Lineage
+	16, // 19: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	18, // 20: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	23, // 21: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
+	23, // 22: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_recovery_proto_init() }

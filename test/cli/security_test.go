@@ -167,7 +167,7 @@ func TestEveryPortEnforcesCertificatesAndRoles(t *testing.T) {
 	adminMethods := []transport.Method{
 		transport.MethodInit, transport.MethodAdvanceOracle, transport.MethodRemoveNode, transport.MethodChangeReplicas,
 		transport.MethodTransferLeader, transport.MethodCheckRange, transport.MethodRaiseSafePoint,
-		transport.MethodSetRestoreState, transport.MethodReportRestore,
+		transport.MethodSetRestoreState, transport.MethodReportRestore, transport.MethodRecordLineage,
 	}
 	writeMethods := []transport.Method{
 		transport.MethodPrewrite, transport.MethodCommit, transport.MethodRollback, transport.MethodResolveLocks,

@@ -46,7 +46,7 @@ func (r *round) startBackup(workload *driver.Driver) (finishBackup func()) {
 			if status, err := standby.GetStatus(ctx); err != nil || status.Restore == nil || status.Restore.AppliedTS < windows[0].LastTS {
 				return errors.Join(err, errors.New("the standby is behind"))
 			}
-			promotion, err := backup.PromoteStandby(ctx, standby, backup.Options{}, true)
+			promotion, err := backup.PromoteStandby(ctx, standby, backup.PromotionOptions{WaitsForApplier: true})
 			if err != nil {
 				return err
 			}

@@ -133,7 +133,7 @@ func (r *backupRun) checkCopies(standbySession *admin.Session) {
 	r.runCheck("promote the standby", func(ctx context.Context) error {
 		var promotion backup.Promotion
 		err := retry.WaitUntil(ctx, func() (err error) {
-			promotion, err = backup.PromoteStandby(ctx, standbySession, backup.Options{}, true)
+			promotion, err = backup.PromoteStandby(ctx, standbySession, backup.PromotionOptions{WaitsForApplier: true})
 			return err
 		})
 		if err != nil {

@@ -193,6 +193,7 @@ func (d Draft) mergeSummary(summary *pb.MetaSummary) {
 	d.GcSafePoint = max(d.GcSafePoint, summary.GcSafePoint)
 	d.OutcomeSafePoint, d.OutcomeGcSafePoint = max(d.OutcomeSafePoint, summary.OutcomeSafePoint), max(d.OutcomeGcSafePoint, summary.OutcomeGcSafePoint)
 	d.raiseStoreEpoch(summary.Epochs)
+	d.mergeLineage(summary.Lineage)
 }
 
 func (d Draft) raiseStoreEpoch(epochs *pb.RecoveryEpochs) {

@@ -81,7 +81,7 @@ func (s State) Summarize() *pb.MetaSummary {
 		Entry: &pb.EntryId{Term: s.AppliedTerm, Index: s.AppliedIndex}, OracleBound: s.OracleBound, FirstOracleBound: s.FirstOracleBound,
 		NextRangeId: s.NextRangeId, NodeCount: uint32(len(s.Nodes)), Witnesses: s.Witnesses, Settings: s.GetSettings(),
 		ReadSafePoint: s.ReadSafePoint, GcSafePoint: s.GcSafePoint, OutcomeSafePoint: s.OutcomeSafePoint,
-		OutcomeGcSafePoint: s.OutcomeGcSafePoint, Epochs: s.GetEpochs(), HoldCount: uint32(len(s.Holds)),
+		OutcomeGcSafePoint: s.OutcomeGcSafePoint, Epochs: s.GetEpochs(), HoldCount: uint32(len(s.Holds)), Lineage: s.Lineage,
 	}
 	activeIDs := s.ListWitnesses()
 	summary.ExcusedNodeIds = slices.DeleteFunc(slices.Concat(s.Witnesses.GetNodeIds(), s.Witnesses.GetNextNodeIds()),

@@ -68,7 +68,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		Witnesses:      s.Witnesses,
 		ClusterVersion: s.ClusterVersion,
 		RangeRecovery:  s.RangeRecovery,
-		Backups:        s.Backups, Restore: s.Restore,
+		Backups:        s.Backups, Restore: s.Restore, Lineage: s.Lineage,
 	}}}
 }
 
@@ -129,6 +129,8 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		return d.recordBackup(command.ReportBackup)
 	case *pb.MetaCommand_ReportRestore:
 		d.recordRestore(command.ReportRestore)
+	case *pb.MetaCommand_RecordLineage:
+		return d.recordLineage(command.RecordLineage)
 	case *pb.MetaCommand_Barrier:
 	case *pb.MetaCommand_SetWitnesses:
 		d.Witnesses = command.SetWitnesses

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -63,7 +65,7 @@ func (s *simulation) corruptDisk(random *rand.Rand) {
 	s.damageDisk(random, func(n *testcluster.Node, random *rand.Rand) {
 		s.updateNode(n, func(state *nodeFaults) { state.hasBadDisk = true })
 		time.Sleep(drawDuration(random, 0, time.Second))
-		if _, err := n.FlipBit("", random); err != nil {
+		if _, err := n.FlipBit("", random); err != nil && !errors.Is(err, fs.ErrNotExist) { // Another fault may have emptied the disk.
 			s.t.Errorf("flip a bit on %s: %v", n.Name, err)
 		}
 	})

@@ -30,6 +30,9 @@ const (
 	similarityFactor = 2
 	// A load that follows the leaders makes their new node an outlier within successionDelay of the verdict.
 	successionDelay = 10 * time.Second
+	// Jitter takes longer to measure. Among more than maxJitterSuccessionCount nodes, some host has nearly always just lost its jitter.
+	jitterSuccessionDelay    = time.Minute
+	maxJitterSuccessionCount = 7
 	// Jitter makes at most one node in jitterNodeDivisor slow, because the other nodes take its load.
 	jitterNodeDivisor = 5
 )
@@ -132,8 +135,11 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 // rotate it.
 func findLoadExcess(running []*history, successor *history, now time.Time) (excess time.Duration) {
 	for _, h := range running {
-		if h != successor && now.Sub(h.verdictTime) < successionDelay && !h.isPersistent() && h.outlierTime.Before(now) &&
-			h.outlier.Cause != CauseJitter { // Jitter is measured over a longer time than successionDelay.
+		isRecent := now.Sub(h.verdictTime) < successionDelay
+		if h.outlier.Cause == CauseJitter {
+			isRecent = len(running) <= maxJitterSuccessionCount && now.Sub(h.verdictTime) < jitterSuccessionDelay
+		}
+		if h != successor && isRecent && !h.isPersistent() && h.outlierTime.Before(now) {
 			excess = max(excess, h.peakExcess)
 		}
 	}

@@ -74,10 +74,12 @@ type Limiter struct {
 	lastProgress         progress // Belongs to the controller.
 }
 
-// Signals are the parts of the cluster's state that a Limiter polls. Neither blocks.
+// Signals are the parts of the cluster's state that a Limiter polls. None blocks.
 type Signals struct {
 	GetCongestionCount func() int64 // The result rises while a store is congested.
-	CheckOracle        func() error // It fails while no call gets a timestamp.
+	GetStoreCount      func() int
+	GetRoundTrip       func() time.Duration // The recent latency of a request for timestamps.
+	CheckOracle        func() error         // It fails while no call gets a timestamp.
 }
 
 // NewLimiter returns a Limiter without a limit.

@@ -19,6 +19,14 @@ const (
 	// at most that of maxLatency, however large the backlog of a failover is.
 	minLatency = 50 * time.Millisecond
 	maxLatency = 150 * time.Millisecond
+	// A call takes 2 to 6 round trips without any queue. minLatency rises to roundTripsPerCall of them, by at most maxNetworkLatency, and
+	// maxLatency by twice as much. A limit below the unloaded latency would lower the throughput, and so itself.
+	roundTripsPerCall = 8
+	maxNetworkLatency = 300 * time.Millisecond
+	// Among many stores one is usually congested, and it protects itself. A limit would delay the calls to all others, so it takes
+	// one congested store in congestedStoreDivisor, or one rejection for each rejectionDivisor calls that finish.
+	congestedStoreDivisor = 5
+	rejectionDivisor      = 32
 	// A call also spends about runQueueWaitsPerCall delays of the run queue in the client, which extend maxLatency by up to twice
 	// maxClientLatency. Where arrivals fill that queue, a limit that ignored them would lower the throughput, and so itself.
 	runQueueWaitsPerCall = 4
@@ -58,6 +66,7 @@ const (
 type loadSample struct {
 	duration         time.Duration
 	runQueueDelay    time.Duration // The mean.
+	roundTrip        time.Duration // To the oracle, at the end.
 	inFlightCount    float64       // The mean.
 	rejectionCount   int64
 	finishedCount    int64 // An estimate of the new work that has finished without a rejection.
@@ -65,7 +74,7 @@ type loadSample struct {
 	waiterCount      int64 // At the end.
 	hasStandingQueue bool  // Every probe found waiters.
 	isOracleStalled  bool  // Hardly any call has finished, and the oracle does not respond.
-	isCongested      bool  // A store has reported congestion.
+	isCongested      bool  // See congestedStoreDivisor.
 }
 
 // isCPUSaturated ignores busy CPUs while the calls hardly finish. They then wait for an unavailable range, and the load on
@@ -76,6 +85,17 @@ func (s loadSample) isCPUSaturated() bool {
 
 func (s loadSample) isStalled() bool {
 	return s.inFlightCount*s.duration.Seconds() > float64(s.finishedCount)*stalledLatency.Seconds()
+}
+
+func (s loadSample) hasManyRejections() bool {
+	return s.rejectionCount*rejectionDivisor > s.finishedCount
+}
+
+// isShareCongested reports whether markCount marks within duration come from one in congestedStoreDivisor of storeCount stores.
+// A congested store sends a mark in each controlInterval.
+func isShareCongested(markCount int64, duration time.Duration, storeCount int) bool {
+	return markCount > 0 && (storeCount <= congestedStoreDivisor ||
+		time.Duration(markCount)*controlInterval*congestedStoreDivisor >= time.Duration(storeCount)*duration)
 }
 
 // getDecreaseFactor spares the limit the few rejections with which a store ends an overload.
@@ -92,6 +112,7 @@ type controlState struct {
 	// From the last sample.
 	isOracleStalled, isCongested bool
 	runQueueDelay, clientLatency time.Duration
+	roundTrip, networkLatency    time.Duration
 
 	storeSignTime time.Duration // The remainder of storeSignMemory.
 
@@ -105,8 +126,9 @@ func (s *controlState) updateState(sample loadSample) {
 	s.isOracleStalled, s.isCongested = sample.isOracleStalled, sample.isCongested
 	sustainedDelay := min(sample.runQueueDelay, s.runQueueDelay) // One collection can delay a whole interval.
 	s.runQueueDelay, s.clientLatency = sample.runQueueDelay, min(runQueueWaitsPerCall*max(sustainedDelay-maxRunQueueDelay, 0), maxClientLatency)
+	s.roundTrip, s.networkLatency = sample.roundTrip, getNetworkLatency(min(sample.roundTrip, s.roundTrip))
 	s.storeSignTime -= sample.duration
-	if sample.isCongested || sample.rejectionCount > 0 {
+	if sample.isCongested || sample.hasManyRejections() {
 		s.storeSignTime = storeSignMemory
 	}
 	if s.isOracleStalled {
@@ -122,7 +144,7 @@ func (s *controlState) updateState(sample loadSample) {
 	s.updateQueueHistory(sample)
 	s.calmIntervals++
 	switch {
-	case sample.rejectionCount > 0:
+	case sample.hasManyRejections():
 		s.lowerLimit(sample.inFlightCount, sample.getDecreaseFactor())
 	case sample.isCongested && sample.hasStandingQueue:
 		// More calls in flight would only queue in the stores, where they conflict and overtake each other.
@@ -167,9 +189,13 @@ func (s *controlState) lowerLimit(inFlightCount, factor float64) {
 	s.setLimit(min(factor*min(cmp.Or(s.limit, noLimit), inFlightCount), s.getMaxLimit()))
 }
 
-// getMaxLimit allows for twice clientLatency, so that the limit can grow.
+func getNetworkLatency(roundTrip time.Duration) time.Duration {
+	return min(max(roundTripsPerCall*roundTrip-minLatency, 0), maxNetworkLatency)
+}
+
+// getMaxLimit allows for twice clientLatency or networkLatency, so that the limit can grow.
 func (s *controlState) getMaxLimit() float64 {
-	return s.throughput * (maxLatency + 2*s.clientLatency).Seconds()
+	return s.throughput * (maxLatency + 2*max(s.clientLatency, s.networkLatency)).Seconds()
 }
 
 func (s *controlState) setLimit(limit float64) {
@@ -177,7 +203,7 @@ func (s *controlState) setLimit(limit float64) {
 	if s.isCongested {
 		floor = minCongestedLimit
 	}
-	s.limit = max(limit, s.throughput*minLatency.Seconds(), floor)
+	s.limit = max(limit, s.throughput*(minLatency+s.networkLatency).Seconds(), floor)
 }
 
 // progress is the new work that had finished at one time.
@@ -206,7 +232,8 @@ func (l *Limiter) runController() {
 	defer l.applyState(&controlState{})
 	// A failover may have started the controller, and then no sample shows the throughput.
 	finishedCount, duration := l.measureProgress()
-	state := controlState{throughput: float64(finishedCount) / max(duration, controlInterval).Seconds()}
+	state := controlState{throughput: float64(finishedCount) / max(duration, controlInterval).Seconds(), roundTrip: l.signals.GetRoundTrip()}
+	state.networkLatency = getNetworkLatency(state.roundTrip)
 	l.rejectionCount.Store(0)
 	l.lateCount.Store(0)
 	l.applyState(&state)
@@ -281,8 +308,9 @@ func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen boo
 		sample.inFlightCount += float64(l.getInFlightCount()) / probesPerInterval
 		sample.hasStandingQueue = sample.hasStandingQueue && l.waiterCount.Load() > 0
 	}
-	sample.waiterCount, sample.isCongested = l.waiterCount.Load(), l.signals.GetCongestionCount() != congestionCount
+	sample.waiterCount, sample.roundTrip = l.waiterCount.Load(), l.signals.GetRoundTrip()
 	sample.finishedCount, sample.duration = l.measureProgress()
+	sample.isCongested = isShareCongested(l.signals.GetCongestionCount()-congestionCount, sample.duration, l.signals.GetStoreCount())
 	sample.isOracleStalled = sample.isStalled() && l.signals.CheckOracle() != nil
 	sample.rejectionCount, sample.lateCount = l.rejectionCount.Swap(0), l.lateCount.Swap(0)
 	sample.finishedCount = max(sample.finishedCount-sample.rejectionCount, 0)

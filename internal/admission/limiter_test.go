@@ -382,7 +382,10 @@ func TestBurstEndsOnceTheQueueRejectsManyCallsUnlessTheyAreStalled(t *testing.T)
 }
 
 func newTestLimiter() *Limiter {
-	l := NewLimiter(Signals{GetCongestionCount: func() int64 { return 0 }, CheckOracle: func() error { return nil }})
+	l := NewLimiter(Signals{
+		GetCongestionCount: func() int64 { return 0 }, GetStoreCount: func() int { return 3 },
+		GetRoundTrip: func() time.Duration { return 0 }, CheckOracle: func() error { return nil },
+	})
 	l.rejectionDelay.countGoroutines = func() int { return 0 } // The process has those of other tests too.
 	return l
 }

@@ -60,8 +60,12 @@ type Router struct {
 
 // NewRouter returns a Router with an empty cache.
 func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
+	signals := admission.Signals{
+		GetCongestionCount: pool.GetCongestionCount, GetRoundTrip: meta.GetRoundTripTime, CheckOracle: meta.CheckOracle,
+		GetStoreCount: func() int { return int(meta.GetCluster().StoreCount) },
+	}
 	r := &Router{
-		Limiter:           admission.NewLimiter(admission.Signals{GetCongestionCount: pool.GetCongestionCount, CheckOracle: meta.CheckOracle}),
+		Limiter:           admission.NewLimiter(signals),
 		pool:              pool,
 		meta:              meta,
 		cache:             newRouteCache(pool),

@@ -1,0 +1,46 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// Calls take 60 ms whatever their number, so a limit of minLatency would lower the throughput in every interval.
+func TestLimitKeepsTheThroughputOfASlowNetwork(t *testing.T) {
+	const offeredRate, latency, roundTrip = 8000, 60 * time.Millisecond, 20 * time.Millisecond
+	state := controlState{throughput: offeredRate, limit: minLimit}
+	for range 100 {
+		throughput := min(state.limit/latency.Seconds(), offeredRate)
+		state.updateState(loadSample{
+			duration: controlInterval, roundTrip: roundTrip, inFlightCount: throughput * latency.Seconds(),
+			finishedCount: int64(throughput * controlInterval.Seconds()), isCongested: true, hasStandingQueue: true,
+		})
+	}
+	if state.throughput < 0.99*offeredRate {
+		t.Errorf("throughput=%g limit=%g: expected %d", state.throughput, state.limit, offeredRate)
+	}
+}
+
+func TestFewRejectionsEndTheLimit(t *testing.T) {
+	for rejectionCount, isLimited := range map[int64]bool{10: false, 100: true} {
+		state := controlState{throughput: 10_000, limit: minLimit}
+		for range releaseIntervals {
+			state.updateState(loadSample{duration: controlInterval, inFlightCount: minLimit, finishedCount: 1000, rejectionCount: rejectionCount})
+		}
+		if state.limit > 0 != isLimited {
+			t.Errorf("rejection_count=%d of 1000 calls: limit=%g: expected is_limited=%t", rejectionCount, state.limit, isLimited)
+		}
+	}
+}
+
+func TestFewCongestedStoresAreNoSignOfOverload(t *testing.T) {
+	for _, test := range []struct {
+		markCount   int64
+		storeCount  int
+		isCongested bool
+	}{{0, 3, false}, {1, 3, true}, {8, 60, false}, {20, 60, true}} {
+		if isShareCongested(test.markCount, controlInterval, test.storeCount) != test.isCongested {
+			t.Errorf("%+v: got the opposite", test)
+		}
+	}
+}

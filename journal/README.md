@@ -56,6 +56,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [oracle](oracle.md): The timestamp oracle, safe points and the meta group.
 - [read-attestation](read-attestation.md): The client confirms its reads with the followers.
 - [oracle-confirmation](oracle-confirmation.md): Confirming the oracle's term, and limiting its request rate.
+- [oracle-pacing](oracle-pacing.md): The queue of packets in front of the oracle, with a hundred callers.
 - [placement](placement.md): Replicas and leaders over stores and zones.
 - [node-health](node-health.md): Finding slow nodes, and moving leaders off them.
 - [transport](transport.md): Framed, multiplexed TCP.

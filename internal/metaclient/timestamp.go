@@ -190,15 +190,15 @@ func (c *Client) sendNextAndUnlock() {
 // timer could fire, and it sends the next request.
 func (c *Client) getSendInterval() (interval time.Duration, needsTimer bool) {
 	b := &c.batcher
-	directedInterval := b.planner.getDirectedInterval()
+	leaderInterval := b.planner.getLeaderInterval()
 	if len(b.inFlight) == 0 {
-		return directedInterval, true
+		return leaderInterval, true
 	}
 	roundTripTime := c.GetRoundTripTime()
 	if interval = roundTripTime / sendsPerRoundTrip; b.wasLastSendCostly {
 		interval *= 2
 	}
-	return max(interval, minimumSendInterval, directedInterval), roundTripTime > 2*minimumSendInterval
+	return max(interval, minimumSendInterval, leaderInterval), roundTripTime > 2*minimumSendInterval
 }
 
 // armTimer schedules sendNextAndUnlock. The caller holds the batcher's mutex.

@@ -30,8 +30,9 @@ type timestampAttempt struct {
 	relay    *member   // Nil if the request goes to the leader.
 	voters   *voterSet // Nil if no follower is asked.
 
-	asked, attested, refused uint64       // Voter masks. The leader's reply is its attestation.
-	unconfirmedTS            kv.Timestamp // 0 until the leader has answered with is_unconfirmed.
+	asked, attested, refused uint64        // Voter masks. The leader's reply is its attestation.
+	unconfirmedTS            kv.Timestamp  // 0 until the leader has answered with is_unconfirmed.
+	attestationTime          time.Duration // The round trip of the attestations that complete a quorum with the leader, or 0.
 	needsAttestations        bool
 	hasFallenBack            bool
 	isRetrying               bool
@@ -86,6 +87,7 @@ func (c *Client) sendRequest(
 			}
 			b.mutex.Unlock()
 		case response.IsUnconfirmed:
+			b.planner.pacer.recordReply(time.Since(sendTime), attempt.attestationTime)
 			attempt.unconfirmedTS = response.LastTs
 			attempt.attested |= attempt.voters.leaderMask
 			if !batch.isCompleted && !attempt.isConfirmed() {
@@ -96,6 +98,7 @@ func (c *Client) sendRequest(
 			if !isRelayed {
 				b.planner.leaderLatency = updateAverage(b.planner.leaderLatency, time.Since(sendTime))
 			}
+			b.planner.pacer.shortenInterval()
 			b.planner.adoptDirective(c.pool, response.Directive)
 			c.finishAttemptAndUnlock(batch, response.LastTs)
 		}
@@ -121,6 +124,9 @@ func (c *Client) askVoters(batch *timestampBatch, mask uint64, sendTime time.Tim
 			if follower.isSuspect = err != nil; err == nil {
 				follower.recordRoundTrip(time.Since(sendTime))
 				attempt.attested |= 1 << index
+				if attempt.attestationTime == 0 && attempt.voters.quorum.IsReached(attempt.attested|attempt.voters.leaderMask) {
+					attempt.attestationTime = time.Since(attempt.sendTime)
+				}
 			} else {
 				attempt.refused |= 1 << index
 			}

@@ -58,6 +58,7 @@ type attemptPlanner struct {
 	voters       *voterSet           // Of directive. Nil if they need no attestation or cannot give one.
 	relays       []*member           // Used in turn.
 	relayTurn    int
+	pacer        queuePacer
 
 	avoidedRelays                map[string]time.Time // When each failed.
 	lastProbeTime, lastRelayTime time.Time
@@ -83,7 +84,7 @@ type follower struct {
 func (f *follower) recordRoundTrip(sample time.Duration) {
 	// The estimate follows a fall at once, because the first sample includes the dial and probes are rare.
 	f.roundTrip = min(updateAverage(f.roundTrip, sample), sample+sample/4)
-	f.minRoundTrip = min(sample, cmp.Or(f.minRoundTrip+f.minRoundTrip/64, sample)) // It rises slowly with larger samples.
+	f.minRoundTrip = updateMinimum(f.minRoundTrip, sample, 64)
 }
 
 func (s *voterSet) getLatency(index int) time.Duration {
@@ -97,6 +98,9 @@ func (s *voterSet) getLatency(index int) time.Duration {
 func (p *attemptPlanner) adoptDirective(pool *transport.Pool, directive *pb.OracleDirective) {
 	if directive == nil || !isNewerDirective(directive, p.directive.GetTerm(), p.directive.GetVersion()) {
 		return
+	}
+	if directive.Term != p.directive.GetTerm() {
+		p.pacer.resetBaselines()
 	}
 	p.directive = directive.CloneVT() // The copy releases the reply's buffer.
 	p.voters = p.newVoterSet(pool)
@@ -183,8 +187,9 @@ func (p *attemptPlanner) recordSend(interval time.Duration) {
 	p.sendInterval += (min(interval, 4*busySendInterval) - p.sendInterval) / 8
 }
 
-func (p *attemptPlanner) getDirectedInterval() time.Duration {
-	return min(time.Duration(p.directive.GetSendIntervalUs())*time.Microsecond, maxDirectedInterval)
+// getLeaderInterval returns the time between two requests that the leader's directive or its queue requires.
+func (p *attemptPlanner) getLeaderInterval() time.Duration {
+	return max(min(time.Duration(p.directive.GetSendIntervalUs())*time.Microsecond, maxDirectedInterval), p.pacer.interval)
 }
 
 func (p *attemptPlanner) newRequest(count uint32) *pb.GetTimestampsRequest {

@@ -64,12 +64,16 @@ type callerGroup struct {
 	latencies []time.Duration
 }
 
+func newCallerGroup(stop func()) *callerGroup {
+	return &callerGroup{issued: map[kv.Timestamp]bool{}, stop: stop}
+}
+
 // startCallers connects callerCount callers, on the hosts "caller0" and so on. Each runs depth loops that pause for
 // interval after every call.
 func startCallers(t *testing.T, c *testcluster.Cluster, callerCount, depth int, interval time.Duration) *callerGroup {
 	ctx, cancel := context.WithCancel(t.Context())
 	var loops sync.WaitGroup
-	g := &callerGroup{issued: map[kv.Timestamp]bool{}, stop: func() { cancel(); loops.Wait() }}
+	g := newCallerGroup(func() { cancel(); loops.Wait() })
 	for index := range callerCount {
 		caller := connectCaller(t, c, fmt.Sprint("caller", index))
 		for range depth {

@@ -6,14 +6,14 @@ import (
 )
 
 // The levels of a Throttle, in the order of the latency that they add. Each of the first pacingLevelCount levels
-// lengthens the send interval by a factor of sqrt(2), up to 4 ms. Each of the next relayLevelCount levels directs an
+// lengthens the send interval by a factor of sqrt(2), up to 8 ms. Each of the next relayLevelCount levels directs an
 // equal share of the callers to relays. The remaining levels lengthen the interval further, up to 16 ms.
 const (
 	firstSendInterval = 250 * time.Microsecond
-	pacingLevelCount  = 9
+	pacingLevelCount  = 11
 	relayLevelCount   = 16
 	lastRelayLevel    = pacingLevelCount + relayLevelCount
-	maxLevel          = lastRelayLevel + 4
+	maxLevel          = lastRelayLevel + 2
 
 	// The level falls by one after lowUpdateCount updates below lowRateRatio of MaxRate, and by one with every update
 	// below idleRateRatio.

@@ -23,8 +23,10 @@ type ReadOptions struct {
 	ReadTS kv.Timestamp
 	// IgnoredStartTS holds the transactions that are known not to commit at or before ReadTS.
 	IgnoredStartTS map[kv.Timestamp]struct{}
-	IsBackground   bool // The read fills only the free space of the version cache.
-	SkipsPush      bool // See pb.GetRequest.
+	// NextCommandNumber, if not 0, is a result of Range.GetNextCommandNumber from after the oracle issued ReadTS.
+	NextCommandNumber uint64
+	IsBackground      bool // The read fills only the free space of the version cache.
+	SkipsPush         bool // See pb.GetRequest.
 	// MaxSize, if not 0, bounds the bytes that the read copies. One that needs more fails with a *SizeError.
 	MaxSize int
 }
@@ -50,7 +52,7 @@ func (o *ReadOptions) isBlockedBy(lock *Lock, getLock func(key []byte) *Lock) bo
 	if lock == nil || !lock.CanChangeSnapshot(o.ReadTS) || lock.resolvedTS.Load() > o.ReadTS {
 		return false
 	}
-	if _, isIgnored := o.IgnoredStartTS[lock.firstStartTS]; isIgnored && lock.firstStartTS != 0 {
+	if o.NextCommandNumber != 0 && lock.commandNumber >= o.NextCommandNumber {
 		return false
 	}
 	if _, isIgnored := o.IgnoredStartTS[lock.StartTS]; isIgnored || !lock.IsLeaderTimed {

@@ -18,6 +18,9 @@ import (
 //
 // A memory lock is valid only in its term. Its latch excludes no write of another leader, so in a later term it could hide that
 // leader's lock on the key, or its commit of the same transaction.
+//
+// A queued key can have the memory locks of several commands. Each of them fetches its commit timestamps after its predecessor was
+// proposed, and commits only if that one does. Requests see the oldest lock: a read that may ignore it may ignore its successors.
 
 // EvaluateOnePhaseCommit commits request, which contains its primary key, at the result of fetch. The caller has appended the
 // effect of EvaluatePrewrite with the same minCommitTS, as the leader of term. Whatever the result, it calls ReleaseMemoryLocks
@@ -42,6 +45,7 @@ type OnePhaseCommit struct {
 // of none. fetch returns the first of len(commits) consecutive timestamps.
 //
 // queuedKey has only the memory lock of the first transaction. A read that may ignore that one may ignore the others, which commit later.
+// The key may still have the memory locks of proposed commands, whose last value the caller has then used.
 func (r *Range) EvaluateOnePhaseCommits(effects *Effects, commits []OnePhaseCommit, queuedKey []byte, term uint64, minCommitTS kv.Timestamp,
 	fetch func(*Lock) (kv.Timestamp, error),
 ) error {
@@ -51,13 +55,14 @@ func (r *Range) EvaluateOnePhaseCommits(effects *Effects, commits []OnePhaseComm
 	}
 	for index := range locks {
 		// The coordinator has given this request up and has prewritten the key. Its commit request decides the transaction.
-		if lock := &locks[index]; r.locks.getLock(lock.Key, lock.keyHash) != nil {
+		lock := &locks[index]
+		if existing := r.locks.getLock(lock.Key, lock.keyHash); existing != nil && (!existing.IsInMemory() || !bytes.Equal(lock.Key, queuedKey)) {
 			err := kv.NewError(pb.Code_CODE_KEY_LOCKED, "one-phase commit of start_ts=%d: key=%q is already prewritten", lock.StartTS, lock.Key)
 			err.Timestamp = lock.StartTS
 			return err
 		}
 	}
-	if err := r.locks.addMemoryLocks(locks, term); err != nil {
+	if err := r.locks.addMemoryLocks(locks, queuedKey, term); err != nil {
 		return err
 	}
 	effects.memoryLocks = locks
@@ -111,7 +116,7 @@ func newMemoryLocks(commits []OnePhaseCommit, queuedKey []byte, minCommitTS kv.T
 			if kind == pb.MutationKind_MUTATION_KIND_CHECK || isQueued && commitIndex > 0 {
 				continue
 			}
-			if isQueued && len(commits) > 1 { // Readers ignore a lock that only locks, but a later transaction may write the key.
+			if isQueued { // Readers ignore a lock that only locks, but a later transaction may write the key.
 				kind = pb.MutationKind_MUTATION_KIND_PUT
 			}
 			keys = append(keys, mutation.Key...)
@@ -120,7 +125,7 @@ func newMemoryLocks(commits []OnePhaseCommit, queuedKey []byte, minCommitTS kv.T
 					Key: keys[len(keys)-len(mutation.Key) : len(keys) : len(keys)], StartTS: request.StartTs, MinCommitTS: minCommitTS,
 					Kind: kind, IsLeaderTimed: true,
 				},
-				keyHash: hashKey(mutation.Key), ttlMS: request.LockTtlMs, appliedAt: now, firstStartTS: commits[0].Request.StartTs,
+				keyHash: hashKey(mutation.Key), ttlMS: request.LockTtlMs, appliedAt: now,
 			})
 			if !isQueued && bytes.Equal(mutation.Key, request.PrimaryKey) {
 				commit.primary = &locks[len(locks)-1]
@@ -164,33 +169,71 @@ func (r *Range) StartTerm(term uint64) {
 	}
 	t.memoryTerm = term
 	for _, entry := range t.memoryTree.Items() {
-		t.removeMemoryLock(entry.lock)
+		for lock := entry.lock; lock != nil; lock = lock.successor {
+			t.removeMemoryLock(lock)
+		}
 	}
 }
 
-// removeMemoryLock has no effect if StartTerm has removed lock: the latch excludes a successor. The caller holds the mutex.
+// removeMemoryLock has no effect if StartTerm has removed lock. The caller holds the mutex.
 func (t *lockTable) removeMemoryLock(lock *Lock) {
-	if _, isRemoved := t.memoryTree.Delete(newLockEntry(lock.Key, nil)); isRemoved {
-		t.filter.getCounter(lock.keyHash).Add(-1)
-		lock.notifyWatchers()
+	entry, _ := t.memoryTree.Delete(newLockEntry(lock.Key, nil))
+	oldest := entry.lock
+	for link := &oldest; *link != nil; link = &(*link).successor {
+		if *link == lock {
+			*link = lock.successor
+			t.filter.getCounter(lock.keyHash).Add(-1)
+			lock.notifyWatchers()
+			break
+		}
+	}
+	if oldest != nil {
+		t.memoryTree.Set(newLockEntry(oldest.Key, oldest))
 	}
 }
 
-func (t *lockTable) addMemoryLocks(locks []Lock, term uint64) error {
+func (t *lockTable) addMemoryLocks(locks []Lock, queuedKey []byte, term uint64) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if term < t.memoryTerm {
 		return kv.NewError(pb.Code_CODE_NOT_LEADER, "one-phase commit was evaluated in term=%d: expected term=%d", term, t.memoryTerm)
 	}
+	commandNumber := t.lastCommandNumber.Add(1)
 	for index := range locks {
 		lock := &locks[index]
+		lock.commandNumber = commandNumber
 		t.filter.getCounter(lock.keyHash).Add(1)
-		if _, isReplaced := t.memoryTree.Set(newLockEntry(lock.Key, lock)); isReplaced {
-			panic("two one-phase commits hold a memory lock on one key: expected the latch to exclude that")
+		oldest, isReplaced := t.memoryTree.Set(newLockEntry(lock.Key, lock))
+		if !isReplaced {
+			continue
 		}
+		if !bytes.Equal(lock.Key, queuedKey) {
+			panic("two one-phase commits hold a memory lock on a key that is not queued: expected the latch to exclude that")
+		}
+		t.memoryTree.Set(oldest)
+		newest := oldest.lock
+		for newest.successor != nil {
+			newest = newest.successor
+		}
+		newest.successor = lock
 	}
 	return nil
 }
+
+// CountMemoryLocks returns the number of commands that have a memory lock on key.
+func (r *Range) CountMemoryLocks(key []byte) (count int) {
+	r.locks.mutex.Lock()
+	defer r.locks.mutex.Unlock()
+	entry, _ := r.locks.memoryTree.Get(newLockEntry(key, nil))
+	for lock := entry.lock; lock != nil; lock = lock.successor {
+		count++
+	}
+	return count
+}
+
+// GetNextCommandNumber returns a number that only the memory locks from after this call reach. Their commit timestamps are fetched later
+// still, so a read that has arrived by now may ignore them. It would otherwise wait for one round of a hot key after another.
+func (r *Range) GetNextCommandNumber() uint64 { return r.locks.lastCommandNumber.Load() + 1 }
 
 // findVisibleLock returns the memory lock on key, or else the replicated lock, or nil. The caller holds the mutex.
 func (t *lockTable) findVisibleLock(key []byte) *Lock {

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -79,13 +80,13 @@ func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions)
 func (t *lockTable) findBlockingLocksInTree(tree *lockTree, request *pb.ScanRequest, options *ReadOptions) (
 	stopKey []byte, locks []*Lock,
 ) {
-	// For a short scan, adjacent locks of one transaction count once: a group of batches locks hundreds of new keys
+	// For a short scan, adjacent locks of one transaction or round count once: a group of batches locks hundreds of new keys
 	// next to a hot one, and a page that ended among them would cost another request.
 	remainingCount, remainingRunCount := maxExaminedLockCount, maxExaminedLockCount
 	if request.Limit != 0 {
 		remainingRunCount = int(min(64+uint64(request.Limit), maxExaminedLockCount))
 	}
-	var previousStartTS kv.Timestamp
+	var previousRunID kv.Timestamp
 	visit := func(entry lockEntry) bool {
 		switch {
 		case !kv.IsBeforeEnd(entry.Key, request.EndKey):
@@ -97,8 +98,9 @@ func (t *lockTable) findBlockingLocksInTree(tree *lockTree, request *pb.ScanRequ
 		case remainingCount == 0, remainingRunCount == 0:
 			stopKey = entry.Key
 		}
-		if remainingCount--; entry.lock.StartTS != previousStartTS {
-			previousStartTS, remainingRunCount = entry.lock.StartTS, remainingRunCount-1
+		runID := cmp.Or(entry.lock.commandNumber, entry.lock.StartTS)
+		if remainingCount--; runID != previousRunID {
+			previousRunID, remainingRunCount = runID, remainingRunCount-1
 		}
 		return stopKey == nil && remainingCount >= 0 && remainingRunCount >= 0 && len(locks) < maxReturnedLockCount
 	}

@@ -24,12 +24,16 @@ import (
 //  1. The queued key is no primary, and no other key occurs in two requests of a round.
 //  2. The commit timestamps of a round ascend in the order of evaluation, and are fetched after all of its keys are locked.
 //  3. A failed operation is reported only if the queued key has had its value since the request's start timestamp.
+//  4. A round of a hot key may be evaluated on the value of a round that is proposed, but not yet applied. Both have the same view, and so
+//     the same term and range version: the later command follows in the log, and has an effect only if the earlier one has.
 const (
 	// A round may get only one turn for each group of another home that uses its key, and must then serve all that have arrived.
 	maxRoundCallCount  = 2048
 	maxRoundSize       = 1 << 20               // Of the keys and values of the operations.
 	maxQueuedCallCount = 2 * maxRoundCallCount // For each key.
-	queueShardCount    = 256
+	// maxPipelineDepth bounds the unapplied rounds of a key, whose outcomes are unknown if the leader fails.
+	maxPipelineDepth = 8
+	queueShardCount  = 256
 )
 
 // errQueuedKeyBusy ends the evaluation of a round whose key another writer has locked or reserved.
@@ -42,7 +46,7 @@ type commitQueueTable struct {
 
 type commitQueueShard struct {
 	mutex sync.Mutex
-	// queues has an entry for a key while one of its rounds runs. Keys whose hashes collide share it, and take turns.
+	// queues has an entry for a key while one of its rounds has the turn. Keys whose hashes collide share it, and take turns.
 	queues map[reservation.KeyHash][]*operationsCall
 }
 
@@ -99,11 +103,21 @@ func (t *commitQueueTable) finishRound(hash reservation.KeyHash) (leader *operat
 // commitRound is the calls that one command commits.
 type commitRound struct {
 	*store
-	key     []byte
-	hash    reservation.KeyHash
-	calls   []*operationsCall
-	commits []mvcc.OnePhaseCommit // For each of the calls without a rejection or a failed operation.
-	owner   uint64                // Of the reservation of key, or 0.
+	key      []byte
+	hash     reservation.KeyHash
+	calls    []*operationsCall
+	commits  []mvcc.OnePhaseCommit // For each of the calls without a rejection or a failed operation.
+	owner    uint64                // Of the reservation of key, or 0.
+	hasTurn  bool                  // No other round of key may start.
+	previous *proposedRound        // The round whose latch this one shares, or nil.
+	value    batch.Value           // Of key, after commits.
+}
+
+// proposedRound is the result of a round whose command is not applied yet. It is immutable.
+type proposedRound struct {
+	view  *rangeView
+	key   []byte
+	value batch.Value
 }
 
 // commitInQueue commits c, which has a queued key, in a round. Its wait is that of earlier rounds, each of which is bounded.
@@ -117,17 +131,36 @@ func (c *operationsCall) commitInQueue() error {
 		}
 	}
 	r := &c.round
-	*r = commitRound{store: c.store, key: c.getQueuedKey(), hash: c.queuedHash, calls: append(c.callArray[:0], c), commits: c.commitArray[:0]}
+	*r = commitRound{store: c.store, key: c.getQueuedKey(), hash: c.queuedHash, calls: append(c.callArray[:0], c), commits: c.commitArray[:0], hasTurn: true}
 	err := r.executeCalls()
 	if errors.Is(err, errQueuedKeyBusy) && r.reserveKey() {
 		err = r.executeCalls()
 	}
-	c.releaseReservations([][]byte{r.key}, r.owner)
-	if leader := c.commitQueues.finishRound(r.hash); leader != nil {
-		leader.leaderSignal <- true
-	}
+	r.finishTurn()
 	r.finishCalls(err)
 	return c.roundError
+}
+
+// finishTurn releases the reservation, and starts the next round unless it has done so before.
+func (r *commitRound) finishTurn() {
+	r.releaseReservations([][]byte{r.key}, r.owner)
+	if r.owner = 0; !r.hasTurn {
+		return
+	}
+	r.hasTurn = false
+	if leader := r.commitQueues.finishRound(r.hash); leader != nil {
+		leader.leaderSignal <- true
+	}
+}
+
+// shareLatch lets the next round of a hot key run while this one, which holds guard and was proposed in view, is replicated.
+func (r *commitRound) shareLatch(view *rangeView, guard *latchGuard) {
+	if r.ranks.GetRank(r.hash) == 0 || view.columns.CountMemoryLocks(r.key) >= maxPipelineDepth {
+		return
+	}
+	// The memory of the requests is reused once they have their responses.
+	guard.proposed.Store(&proposedRound{view, bytes.Clone(r.key), batch.Value{Bytes: bytes.Clone(r.value.Bytes), Found: r.value.Found}})
+	r.finishTurn()
 }
 
 // executeCalls adds the waiting calls to the round, and replicates those that succeed.
@@ -137,7 +170,19 @@ func (r *commitRound) executeCalls() error {
 	for _, c := range r.calls[1:] {
 		keys = append(keys, c.keys...)
 	}
-	return r.executeWrite(r.getCallContext(), keys, r.evaluateCalls)
+	for {
+		view, err := r.findLeader(r.getCallContext(), keys...)
+		if err != nil {
+			return err
+		}
+		var guard *latchGuard
+		start := r.pool.Events.ReadClock()
+		guard, r.previous = view.latches.acquireRoundLatches(keys, r.key, view)
+		err = view.executeGuarded(start, guard, r.evaluateCalls, func() { r.shareLatch(view, guard) })
+		if err != errViewChanged { //nolint:errorlint // Never wrapped.
+			return err
+		}
+	}
 }
 
 // reserveKey waits, as a transaction would, for the round's turn on a hot key. The calls hold locks in other ranges meanwhile. Only a
@@ -163,10 +208,14 @@ func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) erro
 	if err != nil {
 		return err
 	}
+	value, needsConfirmation := queuedValue{batch.Value{Bytes: latest.Value, Found: latest.Found}, latest.CommitTS}, false
+	if lock != nil && r.previous != nil { // Only the earlier rounds have held the latch since the key had no lock.
+		value, lock = queuedValue{r.previous.value, uncommittedTS}, nil
+		r.ranks.RecordContention(r.hash)
+	}
 	if lock != nil || r.findForeignReservation([][]byte{r.key}, r.owner).key != nil {
 		return errQueuedKeyBusy
 	}
-	value, needsConfirmation := queuedValue{batch.Value{Bytes: latest.Value, Found: latest.Found}, latest.CommitTS}, false
 	minCommitTS := r.meta.GetHighestTimestamp() + 1
 	var usedKeys map[string]bool
 	if len(r.calls) > 1 {
@@ -189,7 +238,7 @@ func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) erro
 		r.commits = append(r.commits, mvcc.OnePhaseCommit{Request: &c.prewrite, PrewriteSize: len(effects.Data) - startOffset})
 		value = queuedValue{c.values[c.queuedIndex], uncommittedTS}
 	}
-	if len(r.commits) == 0 && needsConfirmation {
+	if r.value = value.Value; len(r.commits) == 0 && needsConfirmation {
 		return nil
 	} else if len(r.commits) == 0 {
 		return errKeyContended

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -20,6 +22,10 @@ type latchGuard struct {
 	inlineHashes [4]uint64
 	released     chan struct{} // Created by the first successor.
 	flush        func()        // If not nil, it ends a delay of the holder. It is called under the table's mutex.
+	// proposed is set once the holder, a round, lets the next round share the latch of its queued key.
+	proposed atomic.Pointer[proposedRound]
+	// sharedRelease is the released of the round whose latch this one shares, or nil.
+	sharedRelease chan struct{}
 }
 
 func newLatchGuard(keys [][]byte) *latchGuard {
@@ -52,12 +58,24 @@ func (g *latchGuard) watchRelease() chan struct{} {
 // acquireLatches returns once no earlier request holds any of keys. A holder waits only for one Raft proposal and one
 // oracle call, both bounded, so the wait needs no cancellation.
 func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
-	guard := newLatchGuard(keys)
+	guard, _ := t.acquireRoundLatches(keys, nil, nil)
+	return guard
+}
+
+// acquireRoundLatches is acquireLatches for a round. If the newest holder of queuedKey is a round of that key that was proposed in view, it
+// shares that latch instead of waiting for it, and returns that round. Any other request for the key thus ends the sharing.
+func (t *latchTable) acquireRoundLatches(keys [][]byte, queuedKey []byte, view *rangeView) (guard *latchGuard, previous *proposedRound) {
+	guard = newLatchGuard(keys)
 	var predecessors []chan struct{}
 	t.lockTable()
-	for _, hash := range guard.hashes {
+	for index, hash := range guard.hashes {
 		if holder := t.newest[hash]; holder != nil && holder != guard {
-			predecessors = append(predecessors, holder.watchRelease())
+			round := holder.proposed.Load()
+			if round != nil && round.view == view && bytes.Equal(round.key, queuedKey) && bytes.Equal(keys[index], queuedKey) {
+				previous, guard.sharedRelease = round, holder.watchRelease()
+			} else {
+				predecessors = append(predecessors, holder.watchRelease())
+			}
 		}
 		t.newest[hash] = guard
 	}
@@ -65,7 +83,7 @@ func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
 	for _, released := range predecessors {
 		<-released
 	}
-	return guard
+	return guard, previous
 }
 
 // tryAcquireLatches is acquireLatches without the wait. It returns nil if any of keys is latched.
@@ -107,8 +125,12 @@ func (t *latchTable) isLatched(key []byte) bool {
 	return t.newest[xxhash.Sum64(key)] != nil
 }
 
+// releaseLatches blocks only for a round that shares a latch: its successors must also follow the earlier round.
 func (t *latchTable) releaseLatches(guard *latchGuard) {
 	const largeRequestKeyCount = 1024
+	if guard.sharedRelease != nil {
+		<-guard.sharedRelease
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, hash := range guard.hashes {

@@ -122,8 +122,9 @@ func (v *rangeView) settleLocksForRead(
 		}
 	}
 	// A successor was applied after the read arrived, so its commit timestamp is fetched after ReadTS was.
-	// Ignoring it keeps a reader of a hot key from waiting for one transaction after another.
-	if successor := v.columns.GetLock(first.Key); successor != nil && successor.StartTS != first.StartTS {
+	// Ignoring it keeps a reader of a hot key from waiting for one transaction after another. A memory lock may have been
+	// behind first since before the read, so options.NextCommandNumber decides on it.
+	if successor := v.columns.GetLock(first.Key); successor != nil && !successor.IsInMemory() && successor.StartTS != first.StartTS {
 		options.IgnoredStartTS[successor.StartTS] = struct{}{}
 	}
 	return nil

@@ -53,7 +53,7 @@ type operationsCall struct {
 // queuedValue is the value of a queued key before the operations of a request.
 type queuedValue struct {
 	batch.Value
-	commitTS kv.Timestamp // uncommittedTS if an earlier request of the round has produced it.
+	commitTS kv.Timestamp // uncommittedTS if an earlier request has produced it, and is not applied yet.
 }
 
 const uncommittedTS = ^kv.Timestamp(0)

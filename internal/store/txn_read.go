@@ -49,6 +49,7 @@ func (v *rangeView) runRead(ctx context.Context, memory *transport.ReplyMemory, 
 func (v *rangeView) readPastLocks(ctx context.Context, memory *transport.ReplyMemory, options mvcc.ReadOptions,
 	read func(mvcc.ReadOptions) ([]*mvcc.Lock, error), confirmation *waiter,
 ) error {
+	options.NextCommandNumber = v.columns.GetNextCommandNumber()
 	locks, err := readWithinMemory(ctx, memory, options, read)
 	lookUpFirstLock := func() <-chan struct{} {
 		if len(locks) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/syncutil"
@@ -44,9 +45,14 @@ func (s *store) executeWrite(ctx context.Context, keys [][]byte, evaluate evalua
 }
 
 func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
+	start := v.store.pool.Events.ReadClock()
+	return v.executeGuarded(start, v.latches.acquireLatches(keys), evaluate, nil)
+}
+
+// executeGuarded runs a request that has waited for guard since start, and releases guard. It calls onProposed, if not nil, once the
+// command precedes every later one of the view in the log.
+func (v *rangeView) executeGuarded(start event.Instant, guard *latchGuard, evaluate evaluator, onProposed func()) error {
 	events := v.store.pool.Events
-	start := events.ReadClock()
-	guard := v.latches.acquireLatches(keys)
 	latched := events.ReadClock()
 	effects := effectsPool.Get()
 	defer releaseEffects(effects) // Propose retains the data only until it has reported the result.
@@ -61,7 +67,7 @@ func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
 	}
 	if err == nil && len(effects.Data) > headerSize {
 		evaluated := events.ReadClock()
-		err = v.proposeEffects(effects)
+		err = v.proposeEffects(effects, onProposed)
 		v.columns.ReleaseMemoryLocks(effects)
 		v.latches.releaseLatches(guard)
 		v.store.recordWrite(start, latched, evaluated)
@@ -80,11 +86,14 @@ func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
 }
 
 // proposeEffects is proposeCommand for effects that may hold a one-phase commit.
-func (v *rangeView) proposeEffects(effects *mvcc.Effects) error {
+func (v *rangeView) proposeEffects(effects *mvcc.Effects, onProposed func()) error {
 	pending := v.store.waiters.Get().(*waiter)
 	if err := v.columns.ProposeInOrder(effects, func() { v.group.Propose(v.leadership.Term, effects.Data, pending.complete) }); err != nil {
 		v.store.waiters.Put(pending)
 		return err
+	}
+	if onProposed != nil && len(pending.result) == 0 { // Propose reports a rejection before it returns.
+		onProposed()
 	}
 	return v.awaitResult(pending)
 }

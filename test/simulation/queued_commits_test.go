@@ -17,7 +17,7 @@ import (
 
 const (
 	streamQueuedCommits = 210
-	burstBatchCount     = 6
+	burstBatchCount     = 10
 )
 
 // sendBursts sends batches that increment one counter at about the same time, so that they share the rounds of its queue, until ctx
@@ -64,10 +64,11 @@ func (s *simulation) checkBurst(ctx context.Context, random *rand.Rand, name str
 				counterKey, count, len(values), snapshot.GetTimestamp(), minCount)
 		}
 	}
+	writeSpan := drawDuration(random, 0, 8*s.link.Latency+2*s.syncDelay) // A long one pipelines several rounds.
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for index := range burstBatchCount {
-		writeDelay, readDelay := drawDuration(random, 0, 2*s.link.Latency+s.syncDelay), drawDuration(random, 0, 16*s.link.Latency+4*s.syncDelay)
+		writeDelay, readDelay := drawDuration(random, 0, writeSpan), drawDuration(random, 0, 16*s.link.Latency+4*s.syncDelay)
 		calls.Go(func() {
 			time.Sleep(writeDelay)
 			operations := []client.Operation{client.InsertValue(keys[1+2*index], nil), client.AddInt64(counterKey, 1), client.SetValue(keys[2+2*index], nil)}

@@ -179,8 +179,14 @@ func BenchmarkWallets(b *testing.B) {
 		}
 	})
 	b.Run("CollectedVersion", func(b *testing.B) {
-		requireNoError(b, w.CollectGarbage(b.Context(), w.now)) // Runs once, since it takes more than a second.
-		b.ReportMetric(float64(b.Elapsed())/float64(w.engine.collectedCount.Load()), "ns/op")
+		_, err := w.DeleteGarbage(b.Context(), w.now) // Runs once, since it takes more than a second.
+		requireNoError(b, err)
+		passTime, versionCount := b.Elapsed(), float64(w.engine.collectedCount.Load())
+		if w.IsCompactionDue() { // The range has no commit above the safe point, so it returns its space.
+			requireNoError(b, w.CompactGarbage(b.Context()))
+		}
+		b.ReportMetric(float64(passTime)/versionCount, "ns/op")
+		b.ReportMetric(float64(b.Elapsed()-passTime)/versionCount, "compaction-ns/op")
 	})
 }
 

@@ -244,7 +244,7 @@ func (d *decoder) readEntries(m *message, count int) {
 }
 
 func isValidEntry(entry *raftpb.Entry) bool {
-	if entry.GetType() == raftpb.EntryConfChangeV2 {
+	if isMembershipChange(entry) {
 		_, _, err := decodeMembershipChange(entry.Data)
 		return err == nil
 	}

@@ -109,7 +109,7 @@ func (g *Group) isLeaderHealthy(silentTickLimit int32) bool {
 func (g *Group) forgetLeader() {
 	g.election.remainingTicks, g.election.isLeaderLost = g.getRankDelay(), true
 	g.election.lostNodeID, g.election.lostTime = kv.GetNodeID(g.leaderID), time.Now()
-	_ = g.raft.ForgetLeader()
+	_ = g.ensureRaft().ForgetLeader()
 	g.markDirty()
 	g.requestTicks()
 }
@@ -178,7 +178,7 @@ func (g *Group) startCampaign() bool {
 		g.queryMembers()
 	}
 	g.election.attemptCount, g.election.campaignTick = g.election.attemptCount+1, g.loop.tickCount
-	_ = g.raft.Campaign()
+	_ = g.ensureRaft().Campaign()
 	g.markDirty()
 	return true
 }

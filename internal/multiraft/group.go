@@ -41,8 +41,8 @@ type Group struct {
 
 	// Only the loop's goroutine uses the remaining fields.
 	log          *wal.GroupLog
-	raft         *raft.RawNode
-	stateMachine StateMachine // Nil while the replica is uninitialized: it votes and appends, but applies nothing.
+	raft         *raft.RawNode // Nil while a follower bypasses it. See ensureRaft.
+	stateMachine StateMachine  // Nil while the replica is uninitialized: it votes and appends, but applies nothing.
 	membership   *pb.Membership
 	members      []kv.ReplicaID
 	voters       *voterSet
@@ -248,6 +248,13 @@ func (g *Group) restartRaft() {
 	g.lastIndex, _ = g.log.LastIndex()
 	g.term, g.vote, g.commit = g.log.GetHardState()
 	g.commit = min(max(g.commit, firstIndex-1), g.lastIndex)
+	g.raft, g.applyBatches, g.role, g.leaderID = g.newRawNode(), nil, raft.StateFollower, 0
+	g.handleRoleChange()
+	g.markDirty()
+}
+
+// newRawNode returns a follower without a leader, whose state is that of the log.
+func (g *Group) newRawNode() *raft.RawNode {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: g.replicaID, Storage: storage{g.log, g}, Applied: g.appliedIndex,
 		ElectionTick: math.MaxInt32, HeartbeatTick: 1,
@@ -259,9 +266,7 @@ func (g *Group) restartRaft() {
 	if err != nil {
 		panic(err)
 	}
-	g.raft, g.applyBatches, g.role, g.leaderID = node, nil, raft.StateFollower, 0
-	g.handleRoleChange()
-	g.markDirty()
+	return node
 }
 
 // stopReplica ends the replica's part in Raft and fails its proposals.

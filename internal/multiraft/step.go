@@ -115,6 +115,9 @@ func (g *Group) handleMessage(m *message) {
 		g.election.leaderIncarnation = m.incarnation
 		g.recordLeaderCommit(m)
 	}
+	if g.bypassRaft(m, needsReply) {
+		return
+	}
 	g.needsReply = g.needsReply || needsReply
 	g.stepRaft(g.loop.convertToRaft(m))
 }
@@ -143,7 +146,7 @@ func (g *Group) raiseCommitIndex(index, term uint64) {
 }
 
 func (g *Group) stepRaft(m *raftpb.Message) {
-	_ = g.raft.Step(m) // The only error is for a response from a replica that is not a member.
+	_ = g.ensureRaft().Step(m) // The only error is for a response from a replica that is not a member.
 	g.markDirty()
 }
 

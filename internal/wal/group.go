@@ -66,6 +66,9 @@ func (g *GroupLog) SetHardState(term, vote, commit uint64) {
 	}
 }
 
+// HasUnwrittenCommit reports whether the commit index differs from that of the group's last record.
+func (g *GroupLog) HasUnwrittenCommit() bool { return g.commit != g.state.commit }
+
 // Append atomically replaces the log from entries[0].Index on. It keeps references to the entries, but not to the
 // slice. It skips entries that are already truncated, and panics if the indexes leave a gap.
 func (g *GroupLog) Append(entries []*raftpb.Entry) {

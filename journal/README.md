@@ -11,6 +11,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [fast-path](fast-path.md): One-phase commits, and batches that their client coordinates.
 - [queued-commits](queued-commits.md): Hot keys on the fast path.
 - [transaction-cpu](transaction-cpu.md): What limits three saturated stores, and the CPU time of clients and of apply.
+- [entry-cpu](entry-cpu.md): Routine Raft messages without package raft, and other costs of an entry that is not batched.
 - [sequenced-values](sequenced-values.md): Sequence numbers and running balances in batches.
 - [hot-key-leads](hot-key-leads.md): Suspected starvation on hot keys that did not repeat.
 - [reader-waits](reader-waits.md): How readers pass undecided locks.

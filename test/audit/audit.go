@@ -45,7 +45,7 @@ type Audit struct {
 	endpointList string
 	frontEnds    map[string]frontEnd
 	database     *client.Client
-	workers      []*worker     // The last two run the bulk loads and the bursts.
+	workers      []*worker     // Config.WorkerCount callers, and then one for each background task.
 	latestTS     atomic.Uint64 // A recently issued timestamp.
 	heldTS       atomic.Uint64
 	roundStartTS uint64
@@ -54,6 +54,27 @@ type Audit struct {
 	tasks        sync.WaitGroup  // The child processes.
 	resolutions  sync.WaitGroup  // See startLateResolution.
 	closers      []func()
+
+	mayBeUnfinalized atomic.Bool // Round.StartsUnfinalized of the current round.
+}
+
+// Round describes the cluster during one round. Until an upgrade is finalized, it has no feed and its commit tokens expire with GC.
+type Round struct {
+	StartsUnfinalized, EndsUnfinalized bool
+	InjectFaults                       func() // The round makes calls until it returns.
+}
+
+// backgroundTask is a kind of call that one worker repeats, with a pause of interval.
+type backgroundTask struct {
+	interval time.Duration
+	run      func(*worker)
+}
+
+func (a *Audit) listBackgroundTasks() []backgroundTask {
+	return []backgroundTask{
+		{loadInterval, (*worker).runLoad}, {a.config.BurstInterval, (*worker).runBurst}, {queuedWaveInterval, (*worker).runQueuedWave},
+		{overlapWaveInterval, (*worker).runOverlapWave}, {uniqueKeyInterval, (*worker).runUniqueKeyCalls}, {revertInterval, (*worker).runRevert},
+	}
 }
 
 // Open connects to the cluster, and starts a gateway and a TiKV front end as child processes.
@@ -71,8 +92,8 @@ func Open(config Config) (_ *Audit, err error) {
 			a.Close()
 		}
 	}()
-	gatewayAddress, gatewayErr := a.startService(ctx, "gateway", rand.New(rand.NewPCG(config.Seed, 1<<32)))
-	tikvAddress, tikvErr := a.startService(ctx, "tikv", rand.New(rand.NewPCG(config.Seed, 2<<32)))
+	gatewayAddress, gatewayErr := a.startService(ctx, "gateway")
+	tikvAddress, tikvErr := a.startService(ctx, "tikv")
 	if err := errors.Join(gatewayErr, tikvErr); err != nil {
 		return nil, err
 	}
@@ -85,7 +106,7 @@ func Open(config Config) (_ *Audit, err error) {
 	a.lifetime, a.closers = lifetime, append(a.closers, a.resolutions.Wait, endLifetime)
 	a.database = a.frontEnds["native"].(nativeFrontEnd).database
 	a.closers = append(a.closers, a.releaseHold)
-	for index := range config.WorkerCount + 2 {
+	for index := range config.WorkerCount + len(a.listBackgroundTasks()) {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(index)))
 		a.workers = append(a.workers, &worker{
 			Audit: a, random: random, isMultiHot: index%multiHotStride == 0, timeout: callTimeout,
@@ -104,8 +125,15 @@ func (a *Audit) Close() {
 
 // DrawKey returns a key of the run, for splits and moves.
 func (a *Audit) DrawKey(random *rand.Rand) []byte {
-	if random.IntN(ledgerCallStride) == 0 {
+	switch choice := random.IntN(16); {
+	case choice < 3:
 		return a.drawEntryKey(random)
+	case choice < 5:
+		return a.getUniqueKey(random.Uint64())
+	case choice < 6:
+		return a.getRevertKey(random.IntN(revertKeyCount))
+	case choice < 8:
+		return a.encodeKey(getQueuedKey(random.IntN(queuedKeyCount)))
 	}
 	return a.encodeKey(random.IntN(totalKeyCount))
 }
@@ -131,10 +159,15 @@ func (a *Audit) BeginOutage(isOracle bool) (endOutage func()) {
 	}
 }
 
-// RunRound makes calls until injectFaults returns, then settles every write, reads every key and checks the round.
-func (a *Audit) RunRound(injectFaults func()) error {
+// RunRound makes calls during round, then settles every write, reads every key and checks the record.
+func (a *Audit) RunRound(round Round) error {
 	a.roundStartTS = a.latestTS.Load()
 	a.updateHold(a.roundStartTS)
+	a.mayBeUnfinalized.Store(round.StartsUnfinalized)
+	finishFeeds := func(uint64) {}
+	if !round.EndsUnfinalized {
+		finishFeeds = a.startFeeds()
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers, others sync.WaitGroup
 	var activeCount atomic.Int64
@@ -143,18 +176,15 @@ func (a *Audit) RunRound(injectFaults func()) error {
 		meanInterval = time.Duration(float64(a.config.WorkerCount) / a.config.Rate * float64(time.Second))
 	}
 	// The count of names is coprime to multiHotStride.
-	names := []string{"native", "native2", "gateway", "tikv", "native", "merged", "native2", "json", "tikv", "grpc", "native"}
+	names := []string{"native", "native2", "gateway", "tikv", "native", "merged", "native2", "json", "tikv_one_phase", "grpc", "native"}
 	for index, w := range a.workers {
 		w.floorTS.Store(a.roundStartTS)
 		activeCount.Add(1)
 		workers.Go(func() {
 			defer activeCount.Add(-1)
-			switch index - a.config.WorkerCount {
-			case 0:
-				w.runLoads(ctx)
-			case 1:
-				w.runBursts(ctx)
-			default:
+			if taskIndex := index - a.config.WorkerCount; taskIndex >= 0 {
+				w.repeatTask(ctx, a.listBackgroundTasks()[taskIndex])
+			} else {
 				w.runCalls(ctx, names[index%len(names)], meanInterval)
 			}
 		})
@@ -177,17 +207,17 @@ func (a *Audit) RunRound(injectFaults func()) error {
 	if a.config.HasBackups {
 		others.Go(func() {
 			time.Sleep(time.Second + rand.N(3*time.Second))
-			if err := a.auditBackup(ctx); err != nil {
+			if err := a.auditBackups(ctx, a.roundCount%2 == 0 && !round.EndsUnfinalized); err != nil {
 				a.recordFailure(fmt.Sprintf("restore a backup: %v", err))
 			}
 		})
 	}
-	injectFaults()
+	round.InjectFaults()
 	cancel()
 	workers.Wait()
 	others.Wait()
 	final, err := a.readAllKeys()
-	if err == nil {
+	if finishFeeds(final.Timestamp); err == nil {
 		err = a.recordAllStatements()
 	}
 	if err != nil {
@@ -210,6 +240,20 @@ func (a *Audit) retryRead(read *readRecord) error {
 	})
 }
 
+// retryGetValues reads keys outside the history, at a new snapshot.
+func (a *Audit) retryGetValues(keys [][]byte) (rows map[string][]byte, err error) {
+	err = retryCall(func(ctx context.Context) error {
+		snapshot, err := a.database.OpenSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		rows, err = snapshot.GetValues(ctx, keys)
+		return err
+	})
+	return rows, err
+}
+
 func (a *Audit) checkRound(final *readRecord) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -221,6 +265,12 @@ func (a *Audit) checkRound(final *readRecord) error {
 	}
 	checked.checkLedger(&a.ledger)
 	a.counts["skipped_comparisons"] += checked.skippedCount
+	a.counts["queued_key.shared_commands"] += countQueuedCommits(a.history.Writes)
+	for _, feed := range a.history.Feeds {
+		for _, batch := range feed.Batches {
+			a.counts[feed.Interface+".changes"] += len(batch.Changes)
+		}
+	}
 	if violations := slices.Concat(a.failures, checked.violations); len(violations) > 0 {
 		file, err := os.CreateTemp(a.config.OutputDirectory, "history-*.gob")
 		if err == nil {
@@ -259,6 +309,7 @@ func (a *Audit) checkCoverage() (err error) {
 		"merged.batch.commits", "merged.transaction.commits", "merged.reads", "load.commits", "native.own.reads",
 		"json.batch.commits", "json.transaction.commits", "json.reads",
 		"grpc.batch.commits", "grpc.transaction.commits", "grpc.reads", "late_resolutions.answers", "sequenced.commits", "deletions",
+		"tikv_one_phase.transaction.commits", "queued_key.commits", "overlap.commits", "unique_keys.reads", "native.changes", "gateway.changes",
 	} {
 		if a.counts[name] == 0 {
 			err = errors.Join(err, fmt.Errorf("%s is 0: expected at least 1", name))

@@ -51,7 +51,7 @@ func TestClusterKeepsItsPromises(t *testing.T) {
 	}
 	defer a.Close()
 	for remaining := *totalDuration; remaining > 0; remaining -= *roundDuration {
-		err := a.RunRound(func() { time.Sleep(min(remaining, *roundDuration)) })
+		err := a.RunRound(Round{InjectFaults: func() { time.Sleep(min(remaining, *roundDuration)) }})
 		if t.Log(a.FormatCounts()); err != nil {
 			t.Fatal(err)
 		}

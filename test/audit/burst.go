@@ -1,12 +1,8 @@
 package audit
 
 import (
-	"context"
-	"math"
 	"sync"
 	"time"
-
-	"github.com/perkv/perkv/internal/retry"
 )
 
 // A burst exceeds the 512 calls in flight above which a client queues and refuses new work.
@@ -17,23 +13,19 @@ const (
 	maxBurstTimeout   = 500 * time.Millisecond
 )
 
-// runBursts overloads one client with additions. A refused one leaves no record, so its effect would contradict a read.
-func (w *worker) runBursts(ctx context.Context) {
+// runBurst overloads one client with additions. A refused one leaves no record, so its effect would contradict a read.
+func (w *worker) runBurst() {
 	executor := w.frontEnds["native2"].(batchExecutor)
-	for w.floorTS.Store(math.MaxUint64); w.config.BurstInterval > 0 && retry.Sleep(ctx, w.config.BurstInterval) == nil; {
-		w.floorTS.Store(w.latestTS.Load())
-		var calls sync.WaitGroup
-		for range burstWaveCount {
-			for range burstWaveSize {
-				caller := w.forkWorker(time.Duration(w.random.Int64N(int64(maxBurstTimeout))))
-				addition := newNumberOperation(operationAdd, w.random.IntN(warmKeyCount)&^(counterStride-1), 1)
-				calls.Go(func() {
-					caller.recordBatch(&writeRecord{Interface: "burst", Operations: []operation{addition}}, executor)
-				})
-			}
-			time.Sleep(burstWaveInterval)
+	var calls sync.WaitGroup
+	for range burstWaveCount {
+		for range burstWaveSize {
+			caller := w.forkWorker(time.Duration(w.random.Int64N(int64(maxBurstTimeout))))
+			addition := newNumberOperation(operationAdd, w.random.IntN(warmKeyCount)&^(counterStride-1), 1)
+			calls.Go(func() {
+				caller.recordBatch(&writeRecord{Interface: "burst", Operations: []operation{addition}}, executor)
+			})
 		}
-		calls.Wait()
-		w.floorTS.Store(math.MaxUint64)
+		time.Sleep(burstWaveInterval)
 	}
+	calls.Wait()
 }

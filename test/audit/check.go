@@ -17,6 +17,8 @@ type version struct {
 	isUnknown bool
 }
 
+func (v version) matchesValue(actual value) bool { return v.isUnknown || v.value == actual }
+
 type checker struct {
 	*history
 	versions     [][]version       // By key, in commit order. The first has the timestamp 0.
@@ -54,6 +56,10 @@ func checkHistory(h *history) *checker {
 		}
 	}
 	c.checkOutages(committed)
+	for _, feed := range h.Feeds {
+		c.checkFeed(feed)
+	}
+	c.checkStandbyReads()
 	return c
 }
 

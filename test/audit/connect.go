@@ -20,7 +20,7 @@ func (a *Audit) connectFrontEnds(endpoints []string, gatewayAddress, tikvAddress
 	if err != nil {
 		return nil, func() {}, err
 	}
-	var databases [2]*client.Client
+	var databases [4]*client.Client
 	var tikv *txnkv.Client
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
@@ -54,13 +54,16 @@ func (a *Audit) connectFrontEnds(endpoints []string, gatewayAddress, tikvAddress
 		&http.Client{Transport: jsonTransport}, "http://"+gatewayAddress, connect.WithProtoJSON())
 	merging := &mergingGateway{GatewayClient: gateway, recorder: &a.recorder}
 	return map[string]frontEnd{
-		"native":  nativeFrontEnd{a.keySpace, databases[0], databases[1]},
-		"native2": nativeFrontEnd{a.keySpace, databases[1], databases[0]},
-		"gateway": gatewayFrontEnd{a.keySpace, gateway, databases[0], a.heldTS.Load, false},
-		"merged":  gatewayFrontEnd{a.keySpace, merging, databases[0], a.heldTS.Load, true},
-		"json":    gatewayFrontEnd{a.keySpace, jsonGateway, databases[0], a.heldTS.Load, false},
-		"grpc":    gatewayFrontEnd{a.keySpace, grpcGateway{connection: grpcConnection}, databases[0], a.heldTS.Load, false},
-		"tikv":    tikvFrontEnd{a.keySpace, tikv},
+		"native":         nativeFrontEnd{a.keySpace, databases[0], databases[1]},
+		"native2":        nativeFrontEnd{a.keySpace, databases[1], databases[0]},
+		"gateway":        gatewayFrontEnd{a.keySpace, gateway, databases[0], a.heldTS.Load, false},
+		"merged":         gatewayFrontEnd{a.keySpace, merging, databases[0], a.heldTS.Load, true},
+		"json":           gatewayFrontEnd{a.keySpace, jsonGateway, databases[0], a.heldTS.Load, false},
+		"grpc":           gatewayFrontEnd{a.keySpace, grpcGateway{connection: grpcConnection}, databases[0], a.heldTS.Load, false},
+		"queued":         nativeFrontEnd{a.keySpace, databases[2], databases[0]},
+		"queued2":        nativeFrontEnd{a.keySpace, databases[3], databases[0]},
+		"tikv":           tikvFrontEnd{a.keySpace, tikv, false},
+		"tikv_one_phase": tikvFrontEnd{a.keySpace, tikv, true},
 	}, closeAll, nil
 }
 

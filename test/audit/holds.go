@@ -65,6 +65,10 @@ func (a *Audit) readHeldSnapshot(roundContext context.Context) {
 			a.recordFailure(fmt.Sprintf("read at the timestamp of hold %q: %v", name, err))
 		}
 	}
+	a.deleteHold(name)
+}
+
+func (a *Audit) deleteHold(name string) {
 	if err := retryCall(func(ctx context.Context) error { return a.database.DeleteHold(ctx, name) }); err != nil {
 		a.recordFailure(fmt.Sprintf("delete hold %q: %v", name, err))
 	}

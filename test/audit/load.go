@@ -38,24 +38,22 @@ func newSpanRead(name string, spanIndex int, timestamp uint64) *readRecord {
 	return &readRecord{Interface: name, StartKey: startKey, EndKey: startKey + loadSpanSize, Timestamp: timestamp}
 }
 
-func (w *worker) runLoads(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(loadInterval) {
-		w.floorTS.Store(w.latestTS.Load())
-		w.loadCount++
-		if err := w.auditLoad(w.loadCount + liveSpanCount); err != nil {
-			w.recordFailure(fmt.Sprintf("audit a bulk load: %v", err))
-		}
-		old := newSpanRead("load", w.loadCount, 0)
-		if w.retryRead(old) != nil {
-			continue
-		}
-		write := &writeRecord{Interface: "load.delete"}
-		for _, oldRow := range old.Rows[min(w.random.IntN(4)/3, len(old.Rows)):] { // A remaining row must not be overwritten.
-			write.Operations = append(write.Operations, operation{Kind: operationDelete, Key: oldRow.Key})
-		}
-		if write.Operations != nil {
-			w.recordBatch(write, w.frontEnds["native"].(batchExecutor))
-		}
+// runLoad loads the next span, and deletes an earlier one.
+func (w *worker) runLoad() {
+	w.loadCount++
+	if err := w.auditLoad(w.loadCount + liveSpanCount); err != nil {
+		w.recordFailure(fmt.Sprintf("audit a bulk load: %v", err))
+	}
+	old := newSpanRead("load", w.loadCount, 0)
+	if w.retryRead(old) != nil {
+		return
+	}
+	write := &writeRecord{Interface: "load.delete"}
+	for _, oldRow := range old.Rows[min(w.random.IntN(4)/3, len(old.Rows)):] { // A remaining row must not be overwritten.
+		write.Operations = append(write.Operations, operation{Kind: operationDelete, Key: oldRow.Key})
+	}
+	if write.Operations != nil {
+		w.recordBatch(write, w.frontEnds["native"].(batchExecutor))
 	}
 }
 

@@ -14,6 +14,10 @@ import (
 // maxResolutionDelay exceeds the time until GC has collected a commit record, at a retention of some seconds.
 const maxResolutionDelay = 40 * time.Second
 
+func isSnapshotTooOld(err error) bool {
+	return errors.Is(err, client.ErrSnapshotTooOld) || findErrorDetail(err).GetReason() == pb.Reason_REASON_SNAPSHOT_TOO_OLD
+}
+
 // recordWrite sends write, resolves an unknown outcome, and records it unless it was aborted.
 func (w *worker) recordWrite(write *writeRecord, send commitFunc) {
 	ctx, cancel := w.newCallContext()
@@ -75,7 +79,7 @@ func (w *worker) resolveWrite(write *writeRecord, unknown *unknownOutcome) error
 // token must not expire: the outcome retention has to exceed the run.
 func (w *worker) startLateResolution(name string, resolveOutcome resolveFunc) (setOutcome func(commitTS uint64)) {
 	delay := time.Duration(w.random.Int64N(int64(maxResolutionDelay >> (w.random.IntN(2) * 12))))
-	outcome := make(chan uint64, 1)
+	outcome, mayExpire := make(chan uint64, 1), w.mayBeUnfinalized.Load()
 	w.resolutions.Go(func() {
 		if retry.Sleep(w.lifetime, delay) != nil {
 			return
@@ -83,7 +87,7 @@ func (w *worker) startLateResolution(name string, resolveOutcome resolveFunc) (s
 		ctx, cancel := context.WithTimeout(w.lifetime, callTimeout)
 		defer cancel()
 		commitTS, err := resolveOutcome(ctx)
-		if errors.Is(err, client.ErrSnapshotTooOld) || findErrorDetail(err).GetReason() == pb.Reason_REASON_SNAPSHOT_TOO_OLD {
+		if isSnapshotTooOld(err) && !mayExpire {
 			w.recordFailure(fmt.Sprintf("the token of a write of %s expired after %v: %v", name, delay, err))
 		} else if err != nil {
 			w.incrementCount("late_resolutions.errors")

@@ -127,11 +127,13 @@ type outageRecord struct {
 
 // history is the record of one round. No write is undecided at its start or its end.
 type history struct {
-	Initial    []value
-	Writes     []*writeRecord
-	Reads      []*readRecord
-	Timestamps []timestampRecord
-	Outages    []outageRecord
+	Initial      []value
+	Writes       []*writeRecord
+	Reads        []*readRecord
+	Timestamps   []timestampRecord
+	Outages      []outageRecord
+	Feeds        []*feedRecord
+	StandbyReads []*readRecord // In order. Their timestamps are those of the standby.
 }
 
 type recorder struct {

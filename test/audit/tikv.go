@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/kv"
@@ -13,7 +14,18 @@ import (
 
 type tikvFrontEnd struct {
 	keySpace
-	tikv *txnkv.Client
+	tikv       *txnkv.Client
+	isOnePhase bool
+}
+
+func isTiKV(interfaceName string) bool { return strings.HasPrefix(interfaceName, "tikv") }
+
+func (t tikvFrontEnd) openTransaction() (*txnkv.KVTxn, error) {
+	begun, err := t.tikv.Begin()
+	if err == nil {
+		begun.SetEnable1PC(t.isOnePhase)
+	}
+	return begun, err
 }
 
 func (t tikvFrontEnd) readRows(ctx context.Context, read *readRecord) (err error) {
@@ -59,7 +71,7 @@ type tikvTransaction struct {
 }
 
 func (t tikvFrontEnd) beginTransaction(ctx context.Context, read *readRecord) (openTransaction, error) {
-	begun, err := t.tikv.Begin()
+	begun, err := t.openTransaction()
 	if err != nil {
 		return nil, err
 	}

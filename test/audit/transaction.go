@@ -28,7 +28,7 @@ func (w *worker) drawMutations(read *readRecord) (operations []operation) {
 			operations = append(operations, w.newWrite(operationSet, key))
 		}
 		// client-go combines the mutations of a key by its own rules.
-		if key%counterStride != 0 && read.Interface != "tikv" && w.random.IntN(8) == 0 {
+		if key%counterStride != 0 && !isTiKV(read.Interface) && w.random.IntN(8) == 0 {
 			operations = append(operations, w.drawSecondMutation(operations[len(operations)-1]))
 		}
 	}
@@ -67,7 +67,7 @@ func (w *worker) commitAfterRead(read *readRecord, drawMutations func(*readRecor
 	defer transaction.releaseTransaction()
 	write.StartTS, write.Operations = read.Timestamp, drawMutations(read)
 	err := transaction.bufferOperations(ctx, write.Operations) // client-go refuses an empty value.
-	if err == nil && read.Interface != "tikv" && read.Keys[0] < keyCount && w.random.IntN(8) == 0 {
+	if err == nil && !isTiKV(read.Interface) && read.Keys[0] < keyCount && w.random.IntN(8) == 0 {
 		err = w.readOwnWrites(ctx, transaction, read, write.Operations)
 	}
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/retry"
 )
 
@@ -28,11 +29,12 @@ const (
 	counterStride = 4
 	hotKeyCount   = 6 // Of each type, in each of the two sets of drawKeys.
 	// One worker in multiHotStride combines several hot keys in a call. Those calls are slow, so they have their own set.
-	multiHotStride   = 8
-	callTimeout      = 3 * time.Second
-	shortTimeoutRate = 0.02
-	resolveTimeout   = 3 * time.Minute
-	ticksPerSecond   = 1000 << 18
+	multiHotStride    = 8
+	lowPriorityStride = 16
+	callTimeout       = 3 * time.Second
+	shortTimeoutRate  = 0.02
+	resolveTimeout    = 3 * time.Minute
+	ticksPerSecond    = 1000 << 18
 	// A write of largeValueSize needs its own prewrite request. With it, or with largeOperationCount operations, a batch
 	// runs as a transaction in the client.
 	largeValueSize      = 1<<20 + 8
@@ -67,6 +69,7 @@ type worker struct {
 	isMultiHot bool
 	timeout    time.Duration // Of a write or a read.
 	loadCount  int
+	uniqueKeys [][]byte // Those whose insert was acknowledged.
 	// floorTS was issued before the current call. The hold stays below it, so every outcome remains resolvable.
 	floorTS atomic.Uint64
 }
@@ -74,6 +77,15 @@ type worker struct {
 // forkWorker returns a worker for calls that end before w changes its floorTS.
 func (w *worker) forkWorker(timeout time.Duration) *worker {
 	return &worker{Audit: w.Audit, random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), timeout: timeout}
+}
+
+// repeatTask runs task until ctx ends. An interval of 0 disables it.
+func (w *worker) repeatTask(ctx context.Context, task backgroundTask) {
+	for w.floorTS.Store(math.MaxUint64); task.interval > 0 && retry.Sleep(ctx, task.interval) == nil; {
+		w.floorTS.Store(w.latestTS.Load())
+		task.run(w)
+		w.floorTS.Store(math.MaxUint64)
+	}
 }
 
 // runCalls uses the one interface name, so that an interface that stalls does not reduce the load on the others.
@@ -103,13 +115,16 @@ func (w *worker) runCalls(ctx context.Context, name string, meanInterval time.Du
 	}
 }
 
-// newCallContext sometimes returns a context that ends in the middle of the call.
+// newCallContext sometimes returns a context that ends in the middle of the call, or that has low priority.
 func (w *worker) newCallContext() (context.Context, context.CancelFunc) {
-	timeout := w.timeout
+	ctx, timeout := context.Background(), w.timeout
+	if w.random.IntN(lowPriorityStride) == 0 {
+		ctx = client.WithPriority(ctx, client.PriorityLow)
+	}
 	if w.random.Float64() < shortTimeoutRate {
 		timeout = time.Duration(w.random.Int64N(int64(20 * time.Millisecond)))
 	}
-	return context.WithTimeout(context.Background(), timeout)
+	return context.WithTimeout(ctx, timeout)
 }
 
 // drawWrittenKeys is drawKeys for a write.
@@ -181,13 +196,18 @@ func (w *worker) runRead(name string) {
 	case choice < 22: // Usually ahead of the oracle.
 		read.Timestamp = w.latestTS.Load() + offset
 		w.incrementCount("future_reads")
-	case choice < 32 && name == "tikv" && len(read.Keys) == 1:
+	case choice < 32 && isTiKV(name) && len(read.Keys) == 1:
 		read.Timestamp = newestTimestamp
 		w.incrementCount("tikv.newest_reads")
 	}
+	w.sendRead(read)
+}
+
+// sendRead makes one attempt of read.
+func (w *worker) sendRead(read *readRecord) {
 	ctx, cancel := w.newCallContext()
 	defer cancel()
-	_ = w.recordRead(read, func() error { return w.frontEnds[name].readRows(ctx, read) })
+	_ = w.recordRead(read, func() error { return w.frontEnds[read.Interface].readRows(ctx, read) })
 }
 
 // recordRead records read, which call fills, unless call fails.

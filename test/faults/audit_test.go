@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	t.Logf("-seed %d", seed)
 	config := newFaultyClusterConfig(*replicaCount, *metaCount)
 	config.memoryLimit, config.settings.GcRetentionMs = 256<<20, 6000
+	config.hasPreviousBinary = *previousExecutablePath != ""
 	c := startCluster(t, config)
 	var burstInterval time.Duration
 	if *hasAuditFaults {
@@ -40,22 +42,26 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	})
 	requireNoError(t, "open the audit", err)
 	defer run.Close()
-	faults := newInjector(c, seed, append(listFaultKinds(), faultKind{"start without the disk", (*injector).detachDisk}))
+	faults := newInjector(c, seed, nil)
 	faults.recorder, faults.beginOutage, faults.waitForLoad = history.NewRecorder(io.Discard, "test"), run.BeginOutage, run.WaitForLoad
 	changeRandom := rand.New(rand.NewPCG(seed, 1))
 	for index, remaining := 0, *faultDuration; remaining > 0 && !t.Failed(); index, remaining = index+1, remaining-*roundDuration {
-		err := run.RunRound(func() {
+		if *hasRecoveries && remaining <= *roundDuration {
+			faults.auditRangeRecovery(run)
+			faults.auditMetaRecovery(run)
+		}
+		round := audit.Round{StartsUnfinalized: config.hasPreviousBinary && index <= 1, EndsUnfinalized: config.hasPreviousBinary && index == 0}
+		round.InjectFaults = func() {
 			ctx, cancel := context.WithTimeout(t.Context(), min(remaining, *roundDuration))
 			var group sync.WaitGroup
 			defer cancel()
 			defer group.Wait()
 			group.Go(func() { faults.changeRanges(ctx, changeRandom, run.DrawKey) })
 			if *hasAuditFaults {
-				awaitChange := faults.startReplicaCountChange(ctx, index, min(remaining, *roundDuration))
-				faults.injectFaults(ctx)
-				awaitChange()
+				faults.injectAuditFaults(ctx, index, round)
 			}
-		})
+		}
+		err := run.RunRound(round)
 		t.Logf("%s; %s", run.FormatCounts(), faults.formatCounts())
 		requireNoError(t, "check the round", err)
 		faults.checkIncidents(c.waitUntilHealthy())
@@ -69,4 +75,25 @@ func TestAuditFindsNoViolation(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// injectAuditFaults injects the faults of one round, beside the operator's changes that the state of the upgrade permits.
+func (i *injector) injectAuditFaults(ctx context.Context, roundIndex int, round audit.Round) {
+	kinds := append(listFaultKinds(), faultKind{"start without the disk", (*injector).detachDisk})
+	var awaitOperations []func()
+	switch deadline, _ := ctx.Deadline(); {
+	case round.EndsUnfinalized:
+		kinds = append(listIntactDiskKinds(), slices.Repeat([]faultKind{{"change of binaries", (*injector).changeBinaries}}, 4)...)
+	case round.StartsUnfinalized:
+		kinds, awaitOperations = listIntactDiskKinds(), []func(){i.startFinalization(ctx)}
+	default:
+		awaitOperations = []func(){i.startReplicaCountChange(ctx, roundIndex, time.Until(deadline)), i.startSettingChange(ctx)}
+	}
+	if len(kinds) != len(i.kinds) {
+		i.kinds, i.pending = kinds, nil
+	}
+	i.injectFaults(ctx)
+	for _, awaitOperation := range awaitOperations {
+		awaitOperation()
+	}
 }

@@ -3,9 +3,12 @@ package faults
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -26,14 +29,15 @@ const (
 )
 
 type clusterConfig struct {
-	metaCount   int // Default defaultMetaCount.
-	storeCount  int
-	zoneCount   int // 0 starts the nodes without zones.
-	settings    *pb.ClusterSettings
-	memoryLimit int64
-	maxProcs    int
-	cpuList     string // For taskset. Empty leaves the affinity unchanged.
-	hasProxies  bool
+	metaCount         int // Default defaultMetaCount.
+	storeCount        int
+	zoneCount         int // 0 starts the nodes without zones.
+	settings          *pb.ClusterSettings
+	memoryLimit       int64
+	maxProcs          int
+	cpuList           string // For taskset. Empty leaves the affinity unchanged.
+	hasProxies        bool
+	hasPreviousBinary bool // The nodes start with -previous-perkv.
 }
 
 // cluster is a set of child processes that ends with its test.
@@ -79,6 +83,7 @@ func startCluster(t *testing.T, config clusterConfig) *cluster {
 		}
 	}
 	for _, n := range c.nodes {
+		n.hasPreviousBinary.Store(config.hasPreviousBinary)
 		n.startProcess()
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
@@ -130,6 +135,15 @@ func (c *cluster) newClient() *client.Client {
 	requireNoError(c.t, "connect a client", err)
 	c.t.Cleanup(func() { database.Close() })
 	return database
+}
+
+// runCommand returns the standard output of a command of the current binary. The error includes its standard error.
+func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	output, err := exec.CommandContext(ctx, *executablePath, append(arguments, "--endpoints", strings.Join(c.endpoints, ","))...).Output()
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		err = fmt.Errorf("perkv %v: %w: %s", arguments, err, exit.Stderr)
+	}
+	return output, err
 }
 
 func (c *cluster) waitUntil(description string, check func(context.Context) error) {

@@ -165,8 +165,7 @@ func (i *injector) restoreRecentImages(role string) func() {
 	if oldCount == 0 {
 		return nil
 	}
-	nodes := slices.Clone(i.listNodes(role))
-	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	nodes := i.drawNodes(role, len(i.listNodes(role)))
 	holderIndex := oldCount + i.getMinoritySize(role)
 	old, lagging, holders := nodes[:oldCount], nodes[oldCount:holderIndex], nodes[holderIndex:]
 

@@ -34,6 +34,8 @@ type node struct {
 
 	mutex   sync.Mutex // Serializes starts and stops.
 	process atomic.Pointer[process]
+
+	hasPreviousBinary atomic.Bool // The next start uses -previous-perkv.
 }
 
 type process struct {
@@ -99,6 +101,9 @@ func (n *node) launchProcess() (err error) {
 		*executablePath, n.role, "--data-directory", n.getDataDirectory(), "--listen", p.listenAddress,
 		"--advertise", n.address, "--http-listen", p.httpAddress, "--join", strings.Join(c.endpoints, ","),
 		"--memory-limit", fmt.Sprint(c.config.memoryLimit), "--max-procs", fmt.Sprint(c.config.maxProcs),
+	}
+	if n.hasPreviousBinary.Load() {
+		arguments[0] = *previousExecutablePath
 	}
 	if n.zone != "" {
 		arguments = append(arguments, "--zone", n.zone)

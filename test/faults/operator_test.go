@@ -3,10 +3,12 @@ package faults
 import (
 	"context"
 	"flag"
+	"fmt"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/perkv/perkv/internal/admin"
@@ -136,28 +138,55 @@ func (i *injector) fetchTimestampOnNewConnection() (timestamp kv.Timestamp, err 
 }
 
 // startReplicaCountChange sets -raised-replica-count in an even round, and the initial count in an odd one. The attempts begin after
-// a quarter of roundDuration. If faults make all fail until ctx ends, awaitChange makes the change afterwards.
+// a quarter of roundDuration.
 func (i *injector) startReplicaCountChange(ctx context.Context, roundIndex int, roundDuration time.Duration) (awaitChange func()) {
 	if *raisedReplicaCount == 0 {
 		return func() {}
 	}
 	change := &pb.ClusterSettings{ReplicaCount: []uint32{uint32(*raisedReplicaCount), i.config.settings.ReplicaCount}[roundIndex%2]}
-	changeSetting := func(ctx context.Context) error {
+	return i.startOperation(ctx, "replica count change", roundDuration/4, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 		defer cancel()
 		_, err := i.session.ChangeSetting(ctx, change)
 		return err
+	})
+}
+
+// startSettingChange changes the range size or the GC retention. awaitChange requires that the value has outlasted the later faults.
+func (i *injector) startSettingChange(ctx context.Context) (awaitChange func()) {
+	name, value := "gc-retention", fmt.Sprint(4+i.random.IntN(5), "s")
+	if i.random.IntN(2) == 0 {
+		name, value = "range-size", fmt.Sprint(1+i.random.IntN(3), "MiB")
 	}
+	awaitOperation := i.startOperation(ctx, "setting change", i.drawDuration(maxFaultDuration), func(ctx context.Context) error {
+		_, err := i.runCommand(ctx, "settings", "set", name, value)
+		return err
+	})
+	return func() {
+		awaitOperation()
+		var output []byte
+		i.waitUntil("the setting is read", func(ctx context.Context) (err error) {
+			output, err = i.runCommand(ctx, "settings", "get", name)
+			return err
+		})
+		if actual := strings.TrimSpace(string(output)); actual != value {
+			i.t.Errorf("%s is %q: expected %q", name, actual, value)
+		}
+	}
+}
+
+// startOperation repeats attempt, from delay on, until it succeeds. If faults make it fail until ctx ends, awaitOperation continues.
+func (i *injector) startOperation(ctx context.Context, name string, delay time.Duration, attempt func(context.Context) error) (awaitOperation func()) {
 	result := make(chan error, 1)
 	i.tasks.Go(func() {
-		_ = retry.Sleep(ctx, roundDuration/4) // WaitUntil reports the end of ctx.
-		result <- retry.WaitUntil(ctx, func() error { return changeSetting(ctx) })
+		_ = retry.Sleep(ctx, delay) // WaitUntil reports the end of ctx.
+		result <- retry.WaitUntil(ctx, func() error { return attempt(ctx) })
 	})
 	return func() {
 		if <-result == nil {
-			i.faultCounts["replica count change"]++
+			i.faultCounts[name]++
 		} else {
-			i.waitUntil("the replica count has changed", changeSetting)
+			i.waitUntil("the "+name+" has succeeded", attempt)
 		}
 	}
 }

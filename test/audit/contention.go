@@ -1,0 +1,108 @@
+package audit
+
+import (
+	"sync"
+	"time"
+)
+
+// The other calls are too sparse to meet in one command. A wave is a set of concurrent calls on the same few keys.
+const (
+	queuedKeyCount     = 4
+	queuedWaveInterval = 60 * time.Millisecond // A client avoids the fast path for a key that it has written within 50 ms.
+	maxQueuedWaveSize  = 10
+	neighborKeyCount   = 48 // The keys after a queued key, which are usually in its range.
+	maxWaveReadDelay   = 8 * time.Millisecond
+
+	overlapKeyCount     = 24
+	overlapWaveInterval = time.Second
+	maxOverlapWaveSize  = 128
+)
+
+// getQueuedKey returns a counter for an even index, and a register for an odd one.
+func getQueuedKey(index int) int {
+	return index*warmKeyCount/queuedKeyCount + 200*counterStride + index%2
+}
+
+// startCall runs call in wave, after a random delay below maxDelay.
+func (w *worker) startCall(wave *sync.WaitGroup, maxDelay time.Duration, call func(caller *worker)) {
+	caller, delay := w.forkWorker(callTimeout), time.Duration(w.random.Int64N(int64(maxDelay)+1))
+	wave.Go(func() {
+		time.Sleep(delay)
+		call(caller)
+	})
+}
+
+// runQueuedWave sends batches that qualify for queued commits: each has the common key, another key of that range and a remote key.
+// Their clients send nothing else, because a client whose attempts often fail stops using the fast path.
+func (w *worker) runQueuedWave() {
+	queuedKey := getQueuedKey(w.random.IntN(queuedKeyCount))
+	var wave sync.WaitGroup
+	for range 2 + w.random.IntN(maxQueuedWaveSize-1) {
+		neighborKey, remoteKey := queuedKey+1+w.random.IntN(neighborKeyCount), w.random.IntN(warmKeyCount)
+		w.startCall(&wave, time.Millisecond, func(caller *worker) {
+			write := &writeRecord{Interface: "queued_key"}
+			for _, key := range []int{remoteKey | 1, neighborKey | 1} { // An addition would make its key the queued one.
+				write.Operations = append(write.Operations, caller.newWrite(operationSet, key))
+			}
+			write.Operations = append(write.Operations, caller.drawBatchOperations(queuedKey)...)
+			caller.recordBatch(write, w.frontEnds[[]string{"queued", "queued2"}[caller.random.IntN(2)]].(batchExecutor))
+		})
+		w.startCall(&wave, maxWaveReadDelay, func(caller *worker) {
+			read := &readRecord{Interface: "native", Keys: []int{[]int{queuedKey, neighborKey | 1, remoteKey | 1}[caller.random.IntN(3)]}}
+			if caller.random.IntN(4) == 0 {
+				read.Keys, read.StartKey, read.EndKey = nil, queuedKey, queuedKey+neighborKeyCount
+			}
+			caller.sendRead(read)
+		})
+	}
+	if w.random.IntN(8) == 0 { // Its lock makes a round wait for a reservation.
+		w.startCall(&wave, maxWaveReadDelay, func(caller *worker) {
+			name := []string{"native", "tikv", "tikv_one_phase"}[caller.random.IntN(3)]
+			caller.commitAfterRead(&readRecord{Interface: name, Keys: []int{queuedKey}}, caller.drawMutations)
+		})
+	}
+	wave.Wait()
+}
+
+// countQueuedCommits returns the batches that committed at the timestamp after that of another batch with the same queued key. Only
+// a round of several batches gives them consecutive timestamps.
+func countQueuedCommits(writes []*writeRecord) (count int) {
+	keys := map[uint64]int{}
+	for _, write := range writes {
+		if write.Interface == "queued_key" && write.Failure == nil {
+			keys[write.CommitTS] = write.Operations[len(write.Operations)-1].Key
+		}
+	}
+	for commitTS, key := range keys {
+		if keys[commitTS-1] == key {
+			count++
+		}
+	}
+	return count
+}
+
+// runOverlapWave sends batches that share three or more keys of several ranges, so that their clients select an overlap home. The
+// client native2 does so at once, and native only after slow attempts.
+func (w *worker) runOverlapWave() {
+	drawKey := func(index int) int { return index*warmKeyCount/overlapKeyCount + 30*counterStride + index%4/3 }
+	var wave sync.WaitGroup
+	for range 1 + w.random.IntN(maxOverlapWaveSize) {
+		w.startCall(&wave, overlapWaveInterval/10, func(caller *worker) {
+			write, read := &writeRecord{Interface: "overlap"}, &readRecord{Interface: "native"}
+			for _, index := range caller.random.Perm(overlapKeyCount)[:3+caller.random.IntN(8)] {
+				key := drawKey(index)
+				if read.Keys = append(read.Keys, key); key%counterStride != 0 || caller.random.IntN(8) == 0 {
+					write.Operations = append(write.Operations, caller.drawBatchOperations(key)...)
+				} else {
+					write.Operations = append(write.Operations, newNumberOperation(operationAdd, key, caller.random.Int64N(100)))
+				}
+			}
+			if choice := caller.random.IntN(8); choice == 0 {
+				caller.sendRead(read)
+			} else {
+				caller.recordBatch(write, w.frontEnds[[]string{"native2", "native"}[choice/7]].(batchExecutor))
+			}
+		})
+	}
+	wave.Wait()
+}

@@ -1,0 +1,96 @@
+package faults
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/test/audit"
+)
+
+var hasRecoveries = flag.Bool("audit-recoveries", false, "before the audit's last round, destroy a majority of each role and run perkv recover")
+
+// recoveryLoadTime exceeds the 1 s by which complete_ts precedes the last commit of a range.
+const recoveryLoadTime = 3 * time.Second
+
+func (i *injector) drawNodes(role string, count int) []*node {
+	nodes := slices.Clone(i.listNodes(role))
+	i.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	return nodes[:count]
+}
+
+func (i *injector) destroyNodes(nodes []*node) {
+	killProcesses(nodes)
+	for _, n := range nodes {
+		i.removeDataDirectory(n)
+	}
+}
+
+// auditRangeRecovery destroys as many stores as a range needs for its majority. The others lag, so that acknowledged commits are lost.
+func (i *injector) auditRangeRecovery(run *audit.Audit) {
+	status := i.waitUntilHealthy()
+	lost := i.drawNodes(roleStore, int(status.Settings.ReplicaCount)/2+1)
+	var lostIDs []string
+	for _, n := range lost {
+		store, err := admin.FindNode(status.Stores, n.address)
+		requireNoError(i.t, "find the id of "+n.name, err)
+		lostIDs = append(lostIDs, fmt.Sprint(store.NodeID))
+	}
+	requireNoError(i.t, "check the recovery of ranges", run.RunRecovery(func() {
+		time.Sleep(recoveryLoadTime)
+		i.separateNodes(lost, i.listStores())
+		time.Sleep(i.drawDuration(maxLinkDelay))
+		i.destroyNodes(lost)
+		i.network.resetWaitingConnections()
+		i.network.healPartition()
+	}, func() (report []byte) {
+		planPath := filepath.Join(i.directory, "plan.json")
+		i.waitUntil("the ranges are recovered", func(ctx context.Context) (err error) {
+			if _, err = i.runCommand(ctx, "recover", "plan", "--lost-stores", strings.Join(lostIDs, ","), "--output", planPath); err == nil {
+				report, err = i.runCommand(ctx, "recover", "apply", "--input", planPath, "--accept-data-loss", "--json")
+			}
+			return err
+		})
+		startProcesses(lost)
+		return report
+	}))
+	i.acknowledgeIncidents()
+}
+
+// auditMetaRecovery destroys a majority of the meta members, or all of them.
+func (i *injector) auditMetaRecovery(run *audit.Audit) {
+	lost := i.drawNodes(roleMeta, i.config.metaCount-i.random.IntN(i.getMinoritySize(roleMeta)+1))
+	var storeAddresses []string
+	for _, n := range i.listStores() {
+		storeAddresses = append(storeAddresses, n.address)
+	}
+	requireNoError(i.t, "check the recovery of meta", run.RunRecovery(func() {
+		time.Sleep(i.drawDuration(recoveryLoadTime))
+		i.destroyNodes(lost)
+	}, func() []byte {
+		startProcesses(lost)
+		i.waitUntil("meta is recovered", func(ctx context.Context) error {
+			_, err := i.runCommand(ctx, "recover", "meta", "--stores", strings.Join(storeAddresses, ","), "--accept-data-loss")
+			return err
+		})
+		return []byte("{}")
+	}))
+	i.acknowledgeIncidents()
+}
+
+// acknowledgeIncidents requires that the recovery has raised one.
+func (i *injector) acknowledgeIncidents() {
+	incidents := i.waitUntilHealthy().Incidents
+	if len(incidents) == 0 {
+		i.t.Error("the status has no incident after a recovery")
+	}
+	for _, incident := range incidents {
+		_, err := i.runCommand(i.t.Context(), "incident", "acknowledge", fmt.Sprint(incident.ID))
+		requireNoError(i.t, "acknowledge an incident", err)
+	}
+}

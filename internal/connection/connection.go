@@ -66,6 +66,7 @@ type (
 	networkKey      struct{}
 	connectionKey   struct{}
 	fencedAccessKey struct{}
+	observerKey     struct{}
 )
 
 // WithFencedClusterAccess lets a Connection that is opened under the returned context use a cluster that a promotion has fenced.
@@ -84,15 +85,23 @@ func WithConnection(ctx context.Context, shared *Connection) context.Context {
 	return context.WithValue(ctx, connectionKey{}, shared)
 }
 
+// WithObserver makes client.NewClient under the returned context pass the Connection that it uses to observe.
+func WithObserver(ctx context.Context, observe func(*Connection)) context.Context {
+	return context.WithValue(ctx, observerKey{}, observe)
+}
+
 // GetOrOpen returns the Connection of WithConnection, or opens one on the network of WithNetwork.
 // isOwned reports whether the caller must close it.
 func GetOrOpen(
 	ctx context.Context, tlsConfig *tls.Config, endpoints []string, clusterID uint64,
 ) (c *Connection, isOwned bool, err error) {
-	if shared, ok := ctx.Value(connectionKey{}).(*Connection); ok {
-		return shared, false, nil
+	c, isShared := ctx.Value(connectionKey{}).(*Connection)
+	if !isShared {
+		network, _ := ctx.Value(networkKey{}).(transport.Network)
+		c, err = OpenCluster(ctx, network, tlsConfig, endpoints, clusterID)
 	}
-	network, _ := ctx.Value(networkKey{}).(transport.Network)
-	c, err = OpenCluster(ctx, network, tlsConfig, endpoints, clusterID)
-	return c, true, err
+	if observe, isObserved := ctx.Value(observerKey{}).(func(*Connection)); isObserved && err == nil {
+		observe(c)
+	}
+	return c, !isShared, err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/gateway"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/security"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
@@ -58,21 +59,32 @@ func TestShutdownLetsASlowCallFinish(t *testing.T) {
 }
 
 func TestHealthFollowsTheCluster(t *testing.T) {
-	runGateway(t, gateway.Config{RequestTimeout: 2 * time.Second}, func(t *testing.T, h *harness) {
-		requireStatus := func(expected int) {
-			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+gatewayAddress+"/health", nil)
-			requireSuccess(t, err)
-			response, err := h.httpClient.Do(request)
-			requireSuccess(t, err)
-			defer response.Body.Close()
-			if body, _ := io.ReadAll(response.Body); response.StatusCode != expected {
-				t.Fatalf("status=%d body=%q: expected %d", response.StatusCode, body, expected)
-			}
-		}
-		requireStatus(http.StatusOK)
-		for _, member := range h.cluster.ListMetaMembers() {
-			member.Kill()
-		}
-		requireStatus(http.StatusServiceUnavailable)
-	})
+	for role, listNodes := range map[string]func(*testcluster.Cluster) []*testcluster.Node{
+		"meta": (*testcluster.Cluster).ListMetaMembers, "stores": (*testcluster.Cluster).ListStores,
+	} {
+		t.Run(role, func(t *testing.T) {
+			runGateway(t, gateway.Config{RequestTimeout: 5 * time.Second}, func(t *testing.T, h *harness) {
+				requireHealthStatus(t, h, http.StatusOK)
+				nodes := listNodes(h.cluster)
+				nodes[0].Kill()
+				requireHealthStatus(t, h, http.StatusOK)
+				for _, node := range nodes[1:] {
+					node.Kill()
+				}
+				requireHealthStatus(t, h, http.StatusServiceUnavailable)
+			})
+		})
+	}
+}
+
+func requireHealthStatus(t *testing.T, h *harness, expected int) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+gatewayAddress+"/health", nil)
+	requireSuccess(t, err)
+	response, err := h.httpClient.Do(request)
+	requireSuccess(t, err)
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != expected {
+		t.Fatalf("status=%d body=%q: expected %d", response.StatusCode, body, expected)
+	}
 }

@@ -26,6 +26,8 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admission"
+	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/routing"
 	"github.com/perkv/perkv/internal/security"
 )
 
@@ -61,6 +63,7 @@ type service struct {
 	requestBudget admission.MemoryBudget // The sum of every requestCharge.
 	readBudget    admission.MemoryBudget
 	client        atomic.Pointer[client.Client]
+	router        *routing.Router // Of client. It is set before client.
 	stopping      <-chan struct{} // Closed when the shutdown begins.
 	connectSlot   chan struct{}   // Serializes config.Connect.
 }
@@ -132,18 +135,18 @@ func (s *service) serveGRPCConnections(ctx context.Context, listener *channelLis
 	defer servers.Wait()
 	context.AfterFunc(ctx, listener.markClosed)
 	for {
-		connection, err := listener.Accept()
+		accepted, err := listener.Accept()
 		if err != nil {
 			return
 		}
 		servers.Go(func() {
-			defer connection.Close()
-			lifetime, cancel := context.WithCancel(getGRPCCaller(connection.LocalAddr()).lifetime)
+			defer accepted.Close()
+			lifetime, cancel := context.WithCancel(getGRPCCaller(accepted.LocalAddr()).lifetime)
 			defer cancel()
 			defer context.AfterFunc(ctx, cancel)()
 			server, single := s.newGRPCServer(), newChannelListener(listener.Addr())
 			single.connections = make(chan net.Conn, 1)
-			single.connections <- connection
+			single.connections <- accepted
 			_ = s.runServer(lifetime, func() error { return server.Serve(single) }, func(ctx context.Context) { // single never fails.
 				defer context.AfterFunc(ctx, server.Stop)()
 				server.GracefulStop()
@@ -163,7 +166,7 @@ func (s *service) getClient(ctx context.Context) (*client.Client, error) {
 		return nil, ctx.Err()
 	}
 	if s.client.Load() == nil {
-		database, err := s.config.Connect(ctx)
+		database, err := s.config.Connect(connection.WithObserver(ctx, func(opened *connection.Connection) { s.router = opened.Router }))
 		if err != nil {
 			return nil, err
 		}

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	maxPrintedCount  = 10
-	loadedWriteCount = 500
+	maxPrintedCount     = 10
+	loadedWriteCount    = 500
+	backgroundTaskCount = 6
 )
 
 // Config describes one run. Several runs may share a cluster: each has its own keys.
@@ -67,13 +68,13 @@ type Round struct {
 // backgroundTask is a kind of call that one worker repeats, with a pause of interval.
 type backgroundTask struct {
 	interval time.Duration
-	run      func(*worker)
+	run      func()
 }
 
-func (a *Audit) listBackgroundTasks() []backgroundTask {
-	return []backgroundTask{
-		{loadInterval, (*worker).runLoad}, {a.config.BurstInterval, (*worker).runBurst}, {queuedWaveInterval, (*worker).runQueuedWave},
-		{overlapWaveInterval, (*worker).runOverlapWave}, {uniqueKeyInterval, (*worker).runUniqueKeyCalls}, {revertInterval, (*worker).runRevert},
+func (w *worker) listBackgroundTasks(ctx context.Context) [backgroundTaskCount]backgroundTask {
+	return [...]backgroundTask{
+		{loadInterval, w.runLoad}, {w.config.BurstInterval, w.runBurst}, {queuedWaveInterval, func() { w.runQueuedWaves(ctx) }},
+		{overlapWaveInterval, w.runOverlapWave}, {uniqueKeyInterval, w.runUniqueKeyCalls}, {revertInterval, w.runRevert},
 	}
 }
 
@@ -106,7 +107,7 @@ func Open(config Config) (_ *Audit, err error) {
 	a.lifetime, a.closers = lifetime, append(a.closers, a.resolutions.Wait, endLifetime)
 	a.database = a.frontEnds["native"].(nativeFrontEnd).database
 	a.closers = append(a.closers, a.releaseHold)
-	for index := range config.WorkerCount + len(a.listBackgroundTasks()) {
+	for index := range config.WorkerCount + backgroundTaskCount {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(index)))
 		a.workers = append(a.workers, &worker{
 			Audit: a, random: random, isMultiHot: index%multiHotStride == 0, timeout: callTimeout,
@@ -183,7 +184,7 @@ func (a *Audit) RunRound(round Round) error {
 		workers.Go(func() {
 			defer activeCount.Add(-1)
 			if taskIndex := index - a.config.WorkerCount; taskIndex >= 0 {
-				w.repeatTask(ctx, a.listBackgroundTasks()[taskIndex])
+				w.repeatTask(ctx, w.listBackgroundTasks(ctx)[taskIndex])
 			} else {
 				w.runCalls(ctx, names[index%len(names)], meanInterval)
 			}

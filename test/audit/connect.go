@@ -20,7 +20,7 @@ func (a *Audit) connectFrontEnds(endpoints []string, gatewayAddress, tikvAddress
 	if err != nil {
 		return nil, func() {}, err
 	}
-	var databases [4]*client.Client
+	var databases [2]*client.Client
 	var tikv *txnkv.Client
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
@@ -60,8 +60,6 @@ func (a *Audit) connectFrontEnds(endpoints []string, gatewayAddress, tikvAddress
 		"merged":         gatewayFrontEnd{a.keySpace, merging, databases[0], a.heldTS.Load, true},
 		"json":           gatewayFrontEnd{a.keySpace, jsonGateway, databases[0], a.heldTS.Load, false},
 		"grpc":           gatewayFrontEnd{a.keySpace, grpcGateway{connection: grpcConnection}, databases[0], a.heldTS.Load, false},
-		"queued":         nativeFrontEnd{a.keySpace, databases[2], databases[0]},
-		"queued2":        nativeFrontEnd{a.keySpace, databases[3], databases[0]},
 		"tikv":           tikvFrontEnd{a.keySpace, tikv, false},
 		"tikv_one_phase": tikvFrontEnd{a.keySpace, tikv, true},
 	}, closeAll, nil

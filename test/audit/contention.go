@@ -1,16 +1,21 @@
 package audit
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/retry"
 )
 
 // The other calls are too sparse to meet in one command. A wave is a set of concurrent calls on the same few keys.
 const (
 	queuedKeyCount     = 4
 	queuedWaveInterval = 60 * time.Millisecond // A client avoids the fast path for a key that it has written within 50 ms.
+	clientWaveCount    = 16
 	maxQueuedWaveSize  = 10
-	neighborKeyCount   = 48 // The keys after a queued key, which are usually in its range.
+	neighborKeyCount   = 192 // The keys after a queued key, which are usually in its range.
 	maxWaveReadDelay   = 8 * time.Millisecond
 
 	overlapKeyCount     = 24
@@ -32,9 +37,26 @@ func (w *worker) startCall(wave *sync.WaitGroup, maxDelay time.Duration, call fu
 	})
 }
 
+// runQueuedWaves uses new clients, because one whose attempts have failed during a fault seldom tries the fast path at this rate.
+func (w *worker) runQueuedWaves(ctx context.Context) {
+	var executors [2]batchExecutor
+	for index := range executors {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		database, err := client.NewClient(callContext, client.Config{Endpoints: w.config.Endpoints})
+		if cancel(); err != nil {
+			return
+		}
+		defer database.Close()
+		executors[index] = nativeFrontEnd{w.keySpace, database, w.database}
+	}
+	for index := 0; index < clientWaveCount && retry.Sleep(ctx, queuedWaveInterval) == nil; index++ {
+		w.floorTS.Store(w.latestTS.Load())
+		w.runQueuedWave(executors)
+	}
+}
+
 // runQueuedWave sends batches that qualify for queued commits: each has the common key, another key of that range and a remote key.
-// Their clients send nothing else, because a client whose attempts often fail stops using the fast path.
-func (w *worker) runQueuedWave() {
+func (w *worker) runQueuedWave(executors [2]batchExecutor) {
 	queuedKey := getQueuedKey(w.random.IntN(queuedKeyCount))
 	var wave sync.WaitGroup
 	for range 2 + w.random.IntN(maxQueuedWaveSize-1) {
@@ -45,7 +67,7 @@ func (w *worker) runQueuedWave() {
 				write.Operations = append(write.Operations, caller.newWrite(operationSet, key))
 			}
 			write.Operations = append(write.Operations, caller.drawBatchOperations(queuedKey)...)
-			caller.recordBatch(write, w.frontEnds[[]string{"queued", "queued2"}[caller.random.IntN(2)]].(batchExecutor))
+			caller.recordBatch(write, executors[caller.random.IntN(2)])
 		})
 		w.startCall(&wave, maxWaveReadDelay, func(caller *worker) {
 			read := &readRecord{Interface: "native", Keys: []int{[]int{queuedKey, neighborKey | 1, remoteKey | 1}[caller.random.IntN(3)]}}

@@ -8,11 +8,16 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/perkv/perkv/client"
 )
 
-const recoveryWriterCount, recoveryKeyCount = 16, 3
+const (
+	recoveryWriterCount, maxRecoveryKeyCount = 32, 3
+	// recoveryWriteTimeout keeps the ranges without a majority from blocking the writers of the others.
+	recoveryWriteTimeout = 50 * time.Millisecond
+)
 
 // recoveryReport has the documented fields of `perkv recover apply --json`. It is empty after a recovery of meta, which loses no commit.
 type recoveryReport struct {
@@ -43,10 +48,11 @@ func (a *Audit) RunRecovery(loseMajority func(), recoverCluster func() (report [
 	var writers sync.WaitGroup
 	var writes []recoveryWrite
 	for range recoveryWriterCount {
-		w := a.workers[0].forkWorker(callTimeout)
+		w := a.workers[0].forkWorker(recoveryWriteTimeout)
 		writers.Go(func() {
 			for ctx.Err() == nil {
-				appendRecord(&a.recorder, &writes, w.sendRecoveryWrite(ctx), "recovery.writes")
+				appendRecord(&a.recorder, &writes, w.sendRecoveryWrite(), "recovery.writes")
+				time.Sleep(recoveryWriteTimeout / 10)
 			}
 		})
 	}
@@ -75,9 +81,11 @@ func (a *Audit) RunRecovery(loseMajority func(), recoverCluster func() (report [
 	return err
 }
 
-func (w *worker) sendRecoveryWrite(ctx context.Context) (write recoveryWrite) {
+func (w *worker) sendRecoveryWrite() (write recoveryWrite) {
+	ctx, cancel := context.WithTimeout(context.Background(), w.timeout)
+	defer cancel()
 	var operations []client.Operation
-	for range recoveryKeyCount {
+	for range 1 + w.random.IntN(maxRecoveryKeyCount) {
 		key := w.getUniqueKey(w.random.Uint64())
 		write.keys, operations = append(write.keys, key), append(operations, client.InsertValue(key, nil))
 	}

@@ -83,7 +83,7 @@ func (w *worker) forkWorker(timeout time.Duration) *worker {
 func (w *worker) repeatTask(ctx context.Context, task backgroundTask) {
 	for w.floorTS.Store(math.MaxUint64); task.interval > 0 && retry.Sleep(ctx, task.interval) == nil; {
 		w.floorTS.Store(w.latestTS.Load())
-		task.run(w)
+		task.run()
 		w.floorTS.Store(math.MaxUint64)
 	}
 }

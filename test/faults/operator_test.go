@@ -76,7 +76,7 @@ func (i *injector) declareWipedMembersLost(ctx context.Context) {
 func (i *injector) checkIncidents(status *admin.Status) {
 	for _, incident := range status.Incidents {
 		_, isLost := i.disks.lostNodeIDs.Load(findNodeID(lostPeerPattern, incident.Summary))
-		if incident.Kind != "peer_lost" || !isLost {
+		if !incident.IsAcknowledged && (incident.Kind != "peer_lost" || !isLost) {
 			i.t.Errorf("incident=%+v: expected only the kind peer_lost, for a node whose disk was old or empty", incident)
 		}
 	}

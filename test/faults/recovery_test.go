@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -44,7 +45,7 @@ func (i *injector) auditRangeRecovery(run *audit.Audit) {
 	requireNoError(i.t, "check the recovery of ranges", run.RunRecovery(func() {
 		time.Sleep(recoveryLoadTime)
 		i.separateNodes(lost, i.listStores())
-		time.Sleep(i.drawDuration(maxLinkDelay))
+		time.Sleep(i.drawDuration(maxRecentImageAge))
 		i.destroyNodes(lost)
 		i.network.resetWaitingConnections()
 		i.network.healPartition()
@@ -85,10 +86,19 @@ func (i *injector) auditMetaRecovery(run *audit.Audit) {
 
 // acknowledgeIncidents requires that the recovery has raised one.
 func (i *injector) acknowledgeIncidents() {
-	incidents := i.waitUntilHealthy().Incidents
-	if len(incidents) == 0 {
-		i.t.Error("the status has no incident after a recovery")
-	}
+	var incidents []admin.Incident
+	i.waitUntilHealthy()
+	i.waitUntil("the status lists the incident", func(ctx context.Context) error {
+		status, err := i.session.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		incidents = slices.DeleteFunc(status.Incidents, func(incident admin.Incident) bool { return incident.IsAcknowledged })
+		if len(incidents) == 0 {
+			return errors.New("every incident is acknowledged")
+		}
+		return nil
+	})
 	for _, incident := range incidents {
 		_, err := i.runCommand(i.t.Context(), "incident", "acknowledge", fmt.Sprint(incident.ID))
 		requireNoError(i.t, "acknowledge an incident", err)

@@ -23,7 +23,7 @@ import (
 const (
 	maxPrintedCount     = 10
 	loadedWriteCount    = 500
-	backgroundTaskCount = 6
+	backgroundTaskCount = 7
 )
 
 // Config describes one run. Several runs may share a cluster: each has its own keys.
@@ -75,6 +75,7 @@ func (w *worker) listBackgroundTasks(ctx context.Context) [backgroundTaskCount]b
 	return [...]backgroundTask{
 		{loadInterval, w.runLoad}, {w.config.BurstInterval, w.runBurst}, {queuedWaveInterval, func() { w.runQueuedWaves(ctx) }},
 		{overlapWaveInterval, w.runOverlapWave}, {uniqueKeyInterval, w.runUniqueKeyCalls}, {revertInterval, w.runRevert},
+		{onePhaseWaveInterval, w.runOnePhaseWave},
 	}
 }
 
@@ -94,7 +95,7 @@ func Open(config Config) (_ *Audit, err error) {
 		}
 	}()
 	gatewayAddress, gatewayErr := a.startService(ctx, "gateway")
-	tikvAddress, tikvErr := a.startService(ctx, "tikv")
+	tikvAddress, tikvErr := a.startService(ctx, "tikv", "--timeout", tikvRequestTimeout.String())
 	if err := errors.Join(gatewayErr, tikvErr); err != nil {
 		return nil, err
 	}

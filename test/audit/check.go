@@ -24,13 +24,14 @@ type checker struct {
 	versions     [][]version       // By key, in commit order. The first has the timestamp 0.
 	byReturn     []timestampRecord // In Return order. Timestamp is the maximum so far.
 	byInvoke     []timestampRecord // In Invoke order. Timestamp is the minimum from here on.
+	isGroupTS    map[uint64]bool   // Several writes share the commit timestamp.
 	violations   []string
 	skippedCount int // Comparisons with an unknown version.
 }
 
 // checkHistory replays the committed writes in timestamp order, and compares every other record with the result.
 func checkHistory(h *history) *checker {
-	c := &checker{history: h, versions: make([][]version, len(h.Initial))}
+	c := &checker{history: h, versions: make([][]version, len(h.Initial)), isGroupTS: map[uint64]bool{}}
 	for key, initial := range h.Initial {
 		c.versions[key] = []version{{value: initial}}
 	}
@@ -42,6 +43,7 @@ func checkHistory(h *history) *checker {
 		for end < len(committed) && committed[end].CommitTS == committed[start].CommitTS {
 			end++
 		}
+		c.isGroupTS[committed[start].CommitTS] = end-start > 1
 		c.replayGroup(committed[start:end])
 	}
 	c.checkTimestamps(committed)
@@ -223,21 +225,40 @@ func (c *checker) checkRead(read *readRecord) {
 	}
 }
 
-// checkFailure looks for a version, current at some point of the call, on which the reported operation fails. Each
-// earlier operation on another key must likewise have a version on which it passes.
+// checkFailure looks for one point of the call at which the reported operation fails, and every earlier one passes.
 func (c *checker) checkFailure(write *writeRecord) {
+	operations := write.Operations[:write.Failure.Index+1]
+	timestamps := []uint64{c.findMaxTimestampBefore(write.Invoke)}
+	for _, o := range operations {
+		for _, candidate := range c.listVersionsDuring(o.Key, write.interval)[1:] {
+			timestamps = append(timestamps, candidate.commitTS)
+		}
+	}
+	if !slices.ContainsFunc(timestamps, func(timestamp uint64) bool {
+		if c.isGroupTS[timestamp] && timestamp > timestamps[0] { // A batch may fail between two members of a group.
+			return c.canFailAt(write, timestamp-1, timestamp)
+		}
+		return c.canFailAt(write, timestamp, timestamp)
+	}) {
+		c.reportViolation("failed conditions", "failed_index=%d found=%+v of %+v was true at none of the timestamps %d",
+			write.Failure.Index, write.Failure.Found, *write, timestamps)
+	}
+}
+
+// canFailAt reports whether write has its failure on versions that a read between minTS and maxTS may see.
+func (c *checker) canFailAt(write *writeRecord, minTS, maxTS uint64) bool {
 	for index, o := range write.Operations[:write.Failure.Index+1] {
-		isFailed, candidates := index == write.Failure.Index, c.listVersionsDuring(o.Key, write.interval)
-		if !slices.ContainsFunc(candidates, func(candidate version) bool {
+		isFailed := index == write.Failure.Index
+		if !slices.ContainsFunc(c.listVersions(o.Key, minTS, maxTS), func(candidate version) bool {
 			current := applyOperations(write.Operations[:index], o.Key, candidate.value)
 			_, isSatisfied := applyOperation(o, current)
 			isReported := !isFailed || write.Failure.Found == nil || *write.Failure.Found == current
 			return candidate.isUnknown || isSatisfied != isFailed && isReported
 		}) {
-			c.reportViolation("failed conditions", "operation %d of %+v with failed_index=%d found=%+v matches none of %+v",
-				index, *write, write.Failure.Index, write.Failure.Found, candidates)
+			return false
 		}
 	}
+	return true
 }
 
 // checkFailedInsert looks for an insert of a transaction whose key had a value between its start and its failure.

@@ -8,6 +8,7 @@ import (
 )
 
 // newValidHistory has a transaction, a group of two batches, a failed batch, a read and a scan, one after another.
+// A feed and a standby follow them.
 func newValidHistory() *history {
 	number := func(n int64) value { return value{true, n} }
 	add := func(kind operationKind, n int64) []operation { return []operation{newNumberOperation(kind, 0, n)} }
@@ -26,6 +27,10 @@ func newValidHistory() *history {
 			{interval: interval{9, 10}, Timestamp: 40, EndKey: 2, IsReverse: true, Rows: []row{{1, number(99)}, {0, number(0)}}},
 		},
 		Timestamps: []timestampRecord{{interval{1, 2}, "", 10}, {interval{9, 10}, "", 40}},
+		Feeds: []*feedRecord{{EndKey: 2, AfterTS: 10, Batches: []changeBatch{
+			{[]change{{0, 20, number(7), number(5)}, {1, 20, number(99), value{}}}, 25}, {[]change{{0, 30, number(0), number(7)}}, 40},
+		}}},
+		StandbyReads: []*readRecord{{Rows: []row{{0, number(5)}}}, {Rows: []row{{0, number(7)}, {1, number(99)}}}},
 	}
 }
 
@@ -59,6 +64,18 @@ func TestCheckerReportsEachAnomaly(t *testing.T) {
 				interval: interval{1, 2}, StartTS: 10, Operations: h.Writes[0].Operations, Failure: &conditionFailure{},
 			})
 		}},
+		{"failure on a part of a transaction", "failed conditions", func(h *history) {
+			h.Writes = append(h.Writes, &writeRecord{interval: interval{3, 4}, Failure: &conditionFailure{Index: 1}, Operations: []operation{
+				newNumberOperation(operationInsert, 1, 98), newNumberOperation(operationCompare, 0, 5),
+			}})
+		}},
+		{"omitted change", "feed gaps", func(h *history) { h.Feeds[0].Batches[1].Changes = nil }},
+		{"change after its resolved timestamp", "feed order", func(h *history) { h.Feeds[0].Batches[0].ResolvedTS = 30 }},
+		{"changes out of order", "feed order", func(h *history) { slices.Reverse(h.Feeds[0].Batches[0].Changes) }},
+		{"change inside a group", "feed values", func(h *history) { h.Feeds[0].Batches[1].Changes[0].Value.Number = 8 }},
+		{"wrong previous value", "feed values", func(h *history) { h.Feeds[0].Batches[1].Changes[0].Previous.Number = 5 }},
+		{"part of a transaction on the standby", "standby", func(h *history) { h.StandbyReads[1].Rows[0].Value.Number = 5 }},
+		{"standby that goes back", "standby", func(h *history) { slices.Reverse(h.StandbyReads) }},
 		{"own write not seen", "snapshots", func(h *history) { h.Reads[0].OwnWrites = h.Writes[0].Operations }},
 		{"stale read of the newest data", "snapshots", func(h *history) {
 			h.Reads[0].interval, h.Reads[0].Timestamp = interval{7, 8}, newestTimestamp

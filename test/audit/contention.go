@@ -11,12 +11,16 @@ import (
 
 // The other calls are too sparse to meet in one command. A wave is a set of concurrent calls on the same few keys.
 const (
-	queuedKeyCount     = 4
-	queuedWaveInterval = 60 * time.Millisecond // A client avoids the fast path for a key that it has written within 50 ms.
-	clientWaveCount    = 16
-	maxQueuedWaveSize  = 10
-	neighborKeyCount   = 192 // The keys after a queued key, which are usually in its range.
-	maxWaveReadDelay   = 8 * time.Millisecond
+	queuedKeyCount      = 4
+	queuedWaveInterval  = 60 * time.Millisecond // A client avoids the fast path for a key that it has written within 50 ms.
+	repeatedBatchStride = 4
+	clientWaveCount     = 16
+	maxQueuedWaveSize   = 10
+	neighborKeyCount    = 192 // The keys after a queued key, which are usually in its range.
+	maxWaveReadDelay    = 8 * time.Millisecond
+
+	// A fault must meet a commit in flight to leave its outcome unknown.
+	onePhaseWaveInterval, onePhaseWaveSize = 20 * time.Millisecond, 6
 
 	overlapKeyCount     = 24
 	overlapWaveInterval = time.Second
@@ -51,7 +55,11 @@ func (w *worker) runQueuedWaves(ctx context.Context) {
 	}
 	for index := 0; index < clientWaveCount && retry.Sleep(ctx, queuedWaveInterval) == nil; index++ {
 		w.floorTS.Store(w.latestTS.Load())
-		w.runQueuedWave(executors)
+		if w.random.IntN(repeatedBatchStride) == 0 {
+			w.runRepeatedBatch(executors)
+		} else {
+			w.runQueuedWave(executors)
+		}
 	}
 }
 
@@ -86,6 +94,27 @@ func (w *worker) runQueuedWave(executors [2]batchExecutor) {
 	wave.Wait()
 }
 
+// runRepeatedBatch sends one batch through several clients at once, as the retries of a payment do. If one commits, the others must fail at
+// their first insert: a failure at the second would decline a payment that is paid.
+func (w *worker) runRepeatedBatch(executors [2]batchExecutor) {
+	firstKey, secondKey := w.random.IntN(warmKeyCount)|1, w.random.IntN(warmKeyCount)|1
+	if w.random.IntN(2) == 0 {
+		secondKey = getQueuedKey(1)
+	}
+	deletions := []operation{{Kind: operationDelete, Key: firstKey}, {Kind: operationDelete, Key: secondKey}}
+	w.recordBatch(&writeRecord{Interface: "native.batch", Operations: deletions}, w.frontEnds["native"].(batchExecutor))
+	var wave sync.WaitGroup
+	for _, executor := range []batchExecutor{executors[0], executors[1], w.frontEnds["gateway"].(batchExecutor)} {
+		w.startCall(&wave, maxWaveReadDelay/2, func(caller *worker) {
+			caller.recordBatch(&writeRecord{Interface: "repeated", Operations: []operation{
+				caller.newWrite(operationInsert, firstKey), caller.newWrite(operationSet, secondKey+2+2*caller.random.IntN(neighborKeyCount/2)),
+				caller.newWrite(operationInsert, secondKey),
+			}}, executor)
+		})
+	}
+	wave.Wait()
+}
+
 // countQueuedCommits returns the batches that committed at the timestamp after that of another batch with the same queued key. Only
 // a round of several batches gives them consecutive timestamps.
 func countQueuedCommits(writes []*writeRecord) (count int) {
@@ -101,6 +130,16 @@ func countQueuedCommits(writes []*writeRecord) (count int) {
 		}
 	}
 	return count
+}
+
+func (w *worker) runOnePhaseWave() {
+	var wave sync.WaitGroup
+	for range onePhaseWaveSize {
+		w.startCall(&wave, 0, func(caller *worker) {
+			caller.commitAfterRead(&readRecord{Interface: "tikv_one_phase", Keys: caller.drawKeys(2, 0, warmKeyCount)}, caller.drawMutations)
+		})
+	}
+	wave.Wait()
 }
 
 // runOverlapWave sends batches that share three or more keys of several ranges, so that their clients select an overlap home. The

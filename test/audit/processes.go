@@ -15,11 +15,15 @@ import (
 	"github.com/perkv/perkv/internal/localcluster"
 )
 
-const meanServiceLifetime = 15 * time.Second
+const (
+	meanServiceLifetime = 15 * time.Second
+	// tikvRequestTimeout ends a request in the front end before its caller's timeout, so that client-go repeats it.
+	tikvRequestTimeout = callTimeout / 4
+)
 
 // startService runs a gateway or a TiKV front end until ctx ends, and returns its address. Its kills abandon that coordinator's locks
 // and lose its replies.
-func (a *Audit) startService(ctx context.Context, role string) (string, error) {
+func (a *Audit) startService(ctx context.Context, arguments ...string) (string, error) {
 	ports, err := localcluster.ReservePorts(1)
 	if err != nil {
 		return "", err
@@ -27,7 +31,7 @@ func (a *Audit) startService(ctx context.Context, role string) (string, error) {
 	address := localcluster.FormatAddress(ports.BasePort)
 	a.tasks.Go(func() {
 		defer ports.Release()
-		a.runWithKills(ctx, role, "--listen", address, "--endpoints", a.endpointList)
+		a.runWithKills(ctx, append(arguments, "--listen", address, "--endpoints", a.endpointList)...)
 	})
 	return address, nil
 }

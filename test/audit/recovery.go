@@ -15,8 +15,9 @@ import (
 
 const (
 	recoveryWriterCount, maxRecoveryKeyCount = 32, 3
+	recoveryRangeCount                       = 24 // Enough that some have their majority, and their leader, on the lost stores.
 	// recoveryWriteTimeout keeps the ranges without a majority from blocking the writers of the others.
-	recoveryWriteTimeout = 50 * time.Millisecond
+	recoveryWriteTimeout = 100 * time.Millisecond
 )
 
 // recoveryReport has the documented fields of `perkv recover apply --json`. It is empty after a recovery of meta, which loses no commit.
@@ -44,6 +45,13 @@ type recoveryWrite struct {
 // RunRecovery runs between two rounds. It inserts unique keys until loseMajority returns, and checks them against the report that
 // recoverCluster returns. The next round shows that the earlier data has survived.
 func (a *Audit) RunRecovery(loseMajority func(), recoverCluster func() (report []byte)) error {
+	var splitKeys [][]byte
+	for index := range uint64(recoveryRangeCount) {
+		splitKeys = append(splitKeys, a.getUniqueKey(index*(math.MaxUint64/recoveryRangeCount)))
+	}
+	if err := retryCall(func(ctx context.Context) error { return a.database.SplitRanges(ctx, splitKeys) }); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var writers sync.WaitGroup
 	var writes []recoveryWrite

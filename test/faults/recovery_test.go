@@ -45,7 +45,7 @@ func (i *injector) auditRangeRecovery(run *audit.Audit) {
 	requireNoError(i.t, "check the recovery of ranges", run.RunRecovery(func() {
 		time.Sleep(recoveryLoadTime)
 		i.separateNodes(lost, i.listStores())
-		time.Sleep(i.drawDuration(maxRecentImageAge))
+		time.Sleep(maxLinkDelay + i.drawDuration(maxFaultInterval))
 		i.destroyNodes(lost)
 		i.network.resetWaitingConnections()
 		i.network.healPartition()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/retry"
 )
 
@@ -46,6 +47,9 @@ func (w *worker) runQueuedWaves(ctx context.Context) {
 	var executors [2]batchExecutor
 	for index := range executors {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		if index > 0 { // These waves are too sparse to make two keys hot.
+			callContext = batch.WithPairs(callContext, 0.5)
+		}
 		database, err := client.NewClient(callContext, client.Config{Endpoints: w.config.Endpoints})
 		if cancel(); err != nil {
 			return
@@ -64,8 +68,11 @@ func (w *worker) runQueuedWaves(ctx context.Context) {
 }
 
 // runQueuedWave sends batches that qualify for queued commits: each has the common key, another key of that range and a remote key.
+// In some waves they also share a second key, the partner.
 func (w *worker) runQueuedWave(executors [2]batchExecutor) {
 	queuedKey := getQueuedKey(w.random.IntN(queuedKeyCount))
+	partnerKey := getQueuedKey(2*w.random.IntN(queuedKeyCount/2)) - counterStride
+	hasPartner := w.random.IntN(3) == 0
 	var wave sync.WaitGroup
 	for range 2 + w.random.IntN(maxQueuedWaveSize-1) {
 		neighborKey, remoteKey := queuedKey+1+w.random.IntN(neighborKeyCount), w.random.IntN(warmKeyCount)
@@ -73,6 +80,9 @@ func (w *worker) runQueuedWave(executors [2]batchExecutor) {
 			write := &writeRecord{Interface: "queued_key"}
 			for _, key := range []int{remoteKey | 1, neighborKey | 1} { // An addition would make its key the queued one.
 				write.Operations = append(write.Operations, caller.newWrite(operationSet, key))
+			}
+			if hasPartner {
+				write.Operations = append(write.Operations, caller.drawBatchOperations(partnerKey)...)
 			}
 			write.Operations = append(write.Operations, caller.drawBatchOperations(queuedKey)...)
 			caller.recordBatch(write, executors[caller.random.IntN(2)])

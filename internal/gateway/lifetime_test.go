@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/gateway"
-	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/security"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 

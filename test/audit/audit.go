@@ -243,9 +243,9 @@ func (a *Audit) retryRead(read *readRecord) error {
 }
 
 // retryGetValues reads keys outside the history, at a new snapshot.
-func (a *Audit) retryGetValues(keys [][]byte) (rows map[string][]byte, err error) {
+func retryGetValues(database *client.Client, keys [][]byte) (rows map[string][]byte, err error) {
 	err = retryCall(func(ctx context.Context) error {
-		snapshot, err := a.database.OpenSnapshot(ctx)
+		snapshot, err := database.OpenSnapshot(ctx)
 		if err != nil {
 			return err
 		}

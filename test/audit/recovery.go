@@ -52,40 +52,46 @@ func (a *Audit) RunRecovery(loseMajority func(), recoverCluster func() (report [
 	if err := retryCall(func(ctx context.Context) error { return a.database.SplitRanges(ctx, splitKeys) }); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var writers sync.WaitGroup
-	var writes []recoveryWrite
-	for range recoveryWriterCount {
-		w := a.workers[0].forkWorker(recoveryWriteTimeout)
-		writers.Go(func() {
-			for ctx.Err() == nil {
-				appendRecord(&a.recorder, &writes, w.sendRecoveryWrite(), "recovery.writes")
-				time.Sleep(recoveryWriteTimeout / 10)
-			}
-		})
-	}
-	loseMajority()
-	cancel()
-	writers.Wait()
+	writes := a.writeUniqueKeysDuring(loseMajority)
 	var report recoveryReport
 	if err := json.Unmarshal(recoverCluster(), &report); err != nil {
 		return err
 	}
 	a.deleteHold(fmt.Sprint("recovery-", report.Epoch))
+	if err := a.checkUniqueWrites(a.database, writes, &report); err != nil {
+		return err
+	}
+	_, err := a.readAllKeys()
+	return err
+}
+
+func (a *Audit) writeUniqueKeysDuring(action func()) (writes []recoveryWrite) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var writers sync.WaitGroup
+	for range recoveryWriterCount {
+		w := a.workers[0].forkWorker(recoveryWriteTimeout)
+		writers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(recoveryWriteTimeout / 10) {
+				appendRecord(&a.recorder, &writes, w.sendRecoveryWrite(), "recovery.writes")
+			}
+		})
+	}
+	action()
+	cancel()
+	writers.Wait()
+	return writes
+}
+
+// checkUniqueWrites checks that database has writes, except for the losses that report permits.
+func (a *Audit) checkUniqueWrites(database *client.Client, writes []recoveryWrite, report *recoveryReport) error {
 	var keys [][]byte
 	for _, write := range writes {
 		keys = append(keys, write.keys...)
 	}
-	rows, err := a.retryGetValues(keys)
-	if err != nil {
-		return err
+	rows, err := retryGetValues(database, keys)
+	for index := 0; index < len(writes) && err == nil; index++ {
+		err = a.checkRecoveryWrite(writes[index], rows, report)
 	}
-	for _, write := range writes {
-		if err := a.checkRecoveryWrite(write, rows, &report); err != nil {
-			return err
-		}
-	}
-	_, err = a.readAllKeys()
 	return err
 }
 

@@ -58,7 +58,7 @@ func (w *worker) auditRevert() error {
 	for index := range revertKeyCount {
 		keys = append(keys, w.getRevertKey(index))
 	}
-	actual, err := w.retryGetValues(keys)
+	actual, err := retryGetValues(w.database, keys)
 	if err != nil {
 		return err
 	}

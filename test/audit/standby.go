@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -19,45 +20,56 @@ const (
 	standbyDuration = 25 * time.Second
 )
 
-// auditStandby runs a continuous backup and a standby, whose processes are killed at random. It records the standby's snapshots, its
-// content after a promotion, and a restore of a random time.
+// standbyCluster is a standby with its continuous backup and its applier, which are killed at random.
+type standbyCluster struct {
+	*clusterCopy
+	backupPath string
+	stopBackup func() (isStored bool) // It sends SIGTERM, and reports whether the backup has exited with 0.
+}
+
+// startStandby starts a standby in directory. Call stopAll after an error too.
+func (a *Audit) startStandby(ctx context.Context, directory string) (standby *standbyCluster, stopAll func(), err error) {
+	target, err := a.startCopy(ctx, filepath.Join(directory, "standby"))
+	if err != nil {
+		return nil, target.stopCluster, err
+	}
+	startProcess := func(arguments ...string) (stop func() bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		results := make(chan bool, 1)
+		go func() { results <- a.runWithKills(ctx, arguments...) }()
+		return sync.OnceValue(func() bool { cancel(); return <-results })
+	}
+	standby = &standbyCluster{clusterCopy: target, backupPath: filepath.Join(directory, "backup")}
+	standby.stopBackup = startProcess("backup", "--follow", "--output", standby.backupPath, "--full-interval", "10s", "--endpoints", a.endpointList)
+	stopApplier := startProcess("restore", "--follow", "--input", standby.backupPath, "--endpoints", target.endpoint)
+	return standby, func() { standby.stopBackup(); stopApplier(); target.stopCluster() }, nil
+}
+
+// auditStandby records the snapshots of a standby, its content after a promotion, and a restore of a random time.
 func (a *Audit) auditStandby(ctx, roundContext context.Context, directory string) error {
-	backupPath := filepath.Join(directory, "backup")
-	standby, err := a.startCopy(ctx, filepath.Join(directory, "standby"))
-	defer standby.stopCluster()
+	standby, stopAll, err := a.startStandby(ctx, directory)
+	defer stopAll()
 	if err != nil {
 		return err
 	}
-	var backupProcess, applierProcess sync.WaitGroup
-	applierContext, stopApplier := context.WithCancel(ctx)
-	backupContext, stopBackup := context.WithCancel(ctx)
-	var isStored bool
-	backupProcess.Go(func() {
-		isStored = a.runWithKills(backupContext, "backup", "--follow", "--output", backupPath, "--full-interval", "10s", "--endpoints", a.endpointList)
-	})
-	applierProcess.Go(func() {
-		a.runWithKills(applierContext, "restore", "--follow", "--input", backupPath, "--endpoints", standby.endpoint)
-	})
-	stopProcesses := func() { stopBackup(); stopApplier(); backupProcess.Wait(); applierProcess.Wait() }
-	defer stopProcesses()
-	if err := a.readStandby(ctx, roundContext, standby); err != nil {
+	if err := a.readStandby(ctx, roundContext, standby.clusterCopy); err != nil {
 		return err
 	}
-	stopTS := a.latestTS.Load()
-	stopBackup()
-	backupProcess.Wait()
-	if err := a.promoteStandby(ctx, standby, map[bool]uint64{true: stopTS}[isStored]); err != nil {
+	minTS := a.latestTS.Load()
+	if !standby.stopBackup() {
+		minTS = 0
+	}
+	if err := a.promoteStandby(ctx, standby.clusterCopy, minTS); err != nil {
 		return err
 	}
-	stopProcesses()
+	stopAll()
 	if err := retryCall(func(ctx context.Context) error {
-		_, err := a.runCommand(ctx, "backup", "--unregister", "--output", backupPath, "--endpoints", a.endpointList)
+		_, err := a.runCommand(ctx, "backup", "--unregister", "--output", standby.backupPath, "--endpoints", a.endpointList)
 		return err
 	}); err != nil {
 		return err
 	}
-	standby.stopCluster()
-	return a.restoreRandomTime(ctx, backupPath, filepath.Join(directory, "cluster"))
+	return a.restoreRandomTime(ctx, standby.backupPath, filepath.Join(directory, "cluster"))
 }
 
 // readStandby records snapshots for standbyDuration or until the round ends, and at least one.
@@ -103,6 +115,40 @@ func (a *Audit) promoteStandby(ctx context.Context, standby *clusterCopy, minTS 
 	}
 	_, err := standby.frontEnds["native"].(nativeFrontEnd).database.ExecuteBatch(ctx, client.SetValue(a.encodeKey(1), nil))
 	return err
+}
+
+// RunFencedPromotion promotes a standby with --source-endpoints, under writes and during injectFaults. The standby must have every
+// acknowledged write, and only whole ones. The fence is permanent, so this ends a run.
+func (a *Audit) RunFencedPromotion(injectFaults func()) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*resolveTimeout)
+	defer cancel()
+	directory := filepath.Join(a.config.OutputDirectory, "fenced")
+	defer os.RemoveAll(directory)
+	standby, stopAll, err := a.startStandby(ctx, directory)
+	defer stopAll()
+	if err != nil {
+		return err
+	}
+	ended, end := context.WithCancel(ctx)
+	end()
+	if err := a.readStandby(ctx, ended, standby.clusterCopy); err != nil {
+		return err
+	}
+	writes := a.writeUniqueKeysDuring(func() {
+		var faults sync.WaitGroup
+		faults.Go(injectFaults)
+		time.Sleep(time.Second + rand.N(callTimeout))
+		err = retry.WaitUntil(ctx, func() error {
+			_, err := a.runCommand(ctx, "promote", "--endpoints", standby.endpoint, "--source-endpoints", a.endpointList)
+			return err
+		})
+		faults.Wait()
+		time.Sleep(time.Second) // The writers continue, and must be rejected.
+	})
+	if err != nil {
+		return err
+	}
+	return a.checkUniqueWrites(standby.frontEnds["native"].(nativeFrontEnd).database, writes, &recoveryReport{})
 }
 
 func (a *Audit) restoreRandomTime(ctx context.Context, backupPath, clusterPath string) error {

@@ -75,6 +75,9 @@ func TestAuditFindsNoViolation(t *testing.T) {
 		}
 		return err
 	})
+	if *hasRecoveries {
+		faults.auditFencedPromotion(run)
+	}
 }
 
 // injectAuditFaults injects the faults of one round, beside the operator's changes that the state of the upgrade permits.

@@ -14,7 +14,8 @@ import (
 	"github.com/perkv/perkv/test/audit"
 )
 
-var hasRecoveries = flag.Bool("audit-recoveries", false, "before the audit's last round, destroy a majority of each role and run perkv recover")
+var hasRecoveries = flag.Bool("audit-recoveries", false,
+	"run perkv recover for each role before the audit's last round, and a promotion that fences the cluster after it")
 
 // recoveryLoadTime exceeds the 1 s by which complete_ts precedes the last commit of a range.
 const recoveryLoadTime = 3 * time.Second
@@ -82,6 +83,15 @@ func (i *injector) auditMetaRecovery(run *audit.Audit) {
 		return []byte("{}")
 	}))
 	i.acknowledgeIncidents()
+}
+
+func (i *injector) auditFencedPromotion(run *audit.Audit) {
+	i.kinds, i.pending, i.waitForLoad = listIntactDiskKinds(), nil, nil
+	requireNoError(i.t, "check the fenced promotion", run.RunFencedPromotion(func() {
+		ctx, cancel := context.WithTimeout(i.t.Context(), 3*maxFaultDuration)
+		defer cancel()
+		i.injectFaults(ctx)
+	}))
 }
 
 // acknowledgeIncidents requires that the recovery has raised one.

@@ -29,5 +29,23 @@ leader's host does not lengthen it. In virtual time, with a round trip of 3.5 ms
 | 4 times | 11.5 | 19.4 |
 | 8 times | 10.0 | 16.5 |
 
+## On 60 stores
+The variants alternated every 1.5 s in one run at each rate, three or four times each, under uniform skew. The medians are the clients', in ms.
+
+| Interval | 8,000 transfers/s: requests/s | Timestamp | Leader, follower | 64,000 transfers/s: requests/s | Timestamp | Leader, follower |
+| --- | --- | --- | --- | --- | --- | --- |
+| Half a round trip, as before | 13,962 | 14.5 | 10.4, 3.9 | 17,984 | 12.5 | 8.4, 4.8 |
+| 4 times the delay | 8,198 | 15.7 | 9.2, 3.8 | 15,003 | 12.5 | 7.6, 4.7 |
+| **8 times the delay** | 7,171 | 13.8 | 7.4, 3.7 | 15,732 | 11.9 | 6.4, 4.7 |
+| Always 6.5 ms | 12,692 | 14.3 | 9.8, 5.2 | 14,139 | 11.2 | 6.0, 4.9 |
+| Always 9 ms | 9,980 | 13.1 | 7.2, 4.4 | 10,541 | 11.3 | 4.7, 3.8 |
+| Always 13 ms | 7,363 | 14.2 | 6.3, 3.2 | 7,308 | 13.3 | 4.5, 3.1 |
+| Always 9 ms, confirmed by the leader | 9,798 | 26.7 | 21.6 | 10,230 | 19.9 | 14.2 |
+
+The rule saves 13 to 49% of the packets and 5% of the latency, far less than in virtual time. The model has a fixed capacity, whereas the leader's round trip rose
+gradually with the rate. The 23 ms, on a host with 35% of steal, did not recur, so that case is unmeasured. **No interval reaches 1.5 round trips:** what a longer one removes
+from the round trip it adds to the wait, and the sum is flat at 11 to 13 ms. A hop between the meta members cost 9 to 14 ms under the leader's confirmation, which speaks against
+relays too. Only a machine that forwards more packets, or fewer client processes, shortens it.
+
 The leader's own rate limit now lengthens the interval to 8 ms, not 4, before it uses relays. A relayed call waits for two intervals and another round trip, so
 that order never has the higher maximum. This was not measured.

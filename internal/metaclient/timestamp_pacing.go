@@ -12,7 +12,7 @@ const (
 	// The interval settles where the median queue delay is toleratedQueueDelay plus the interval over intervalsPerQueueDelay. A call
 	// waits for half an interval on average, so a longer interval would cost more than the queue that it removes.
 	toleratedQueueDelay    = 500 * time.Microsecond
-	intervalsPerQueueDelay = 4
+	intervalsPerQueueDelay = 8
 
 	// Each sample changes the interval by one part in intervalStepDivisor, and at least by minIntervalStep. Only the sign of a sample
 	// counts, so a stall of the leader does not lengthen the interval.

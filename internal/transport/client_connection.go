@@ -176,20 +176,16 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	}
 	p.connection, p.downError, connection.abort, connection.epochs = connection, nil, abort, epochs
 	p.exit = exitEvidence{}
+	connection.queue.setPacer(pacing.newPacer(pool.writeBudget, pool.config.IsNode, false))
 	p.silence.recordResponse(time.Since(connection.acceptTime))
-	connection.getRoundTrip = func() time.Duration {
-		if tcp, isTCP := socket.(*net.TCPConn); isTCP {
-			return readRoundTrip(tcp)
-		}
-		return 0
-	}
+	connection.getRoundTrip = func() time.Duration { return estimateRoundTrip(socket) }
 	p.clearFailureLocked()
 	if current := pool.clusterID.Load(); current != clusterID {
 		connection.queue.pushControlFrame(FrameClusterID, current)
 	}
 	p.mutex.Unlock()
 
-	pool.goroutines.Go(func() { abort(connection.queue.runWriter(stream, pacing != nil)) })
+	pool.goroutines.Go(func() { abort(connection.queue.runWriter(stream)) })
 	recordRead := func() {
 		connection.hasReceived.Store(true)
 		pacing.recordRead()
@@ -199,24 +195,27 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 			p.clearFailureLocked()
 		}
 	}
-	abort(readFrames(stream, nil, recordRead, nil, p.handleFrame))
+	abort(readFrames(stream, nil, frameReceiver{onProgress: recordRead, handleFrame: func(header FrameHeader, payload []byte) error {
+		return p.handleFrame(connection, header, payload)
+	}}))
 	return context.Cause(ctx)
 }
 
-func (p *Peer) handleFrame(header FrameHeader, payload []byte) error {
+func (p *Peer) handleFrame(connection *clientConnection, header FrameHeader, payload []byte) error {
 	switch header.Kind {
 	case FrameReply, FrameError:
 		if call, isFound := p.removeCall(header.ID); isFound {
 			call.deliverResult(callResult{payload: payload, isError: header.Kind == FrameError})
 		}
 	case FramePong:
-		if header.Method == congestionMark {
+		if header.Method&congestionMark != 0 {
 			p.pool.congestionCount.Add(1)
 		}
-		if header.ID != 0 {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			p.lastPongID = max(p.lastPongID, header.ID)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.lastPongID = max(p.lastPongID, header.ID)
+		if pacer := connection.queue.pacer; pacer != nil && header.ID == 0 {
+			pacer.requestedInterval = time.Duration(header.Method>>1) * pongIntervalUnit
 		}
 	default:
 		return fmt.Errorf("malformed frame: the server sent kind %d", header.Kind)

@@ -30,7 +30,9 @@ func (p *Peer) StartDeferredCall(
 func (q *sendQueue) pushHook(hook func()) bool {
 	if !q.isClosed {
 		q.hooks = append(q.hooks, hook)
-		q.hasFrames.Signal()
+		if len(q.buffer) == 0 {
+			q.scheduleWrite()
+		}
 	}
 	return !q.isClosed
 }

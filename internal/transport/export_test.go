@@ -5,6 +5,8 @@ import "time"
 const (
 	MaxSendQueueBytes  = maxSendQueueBytes
 	MaxReplyQueueBytes = maxReplyQueueBytes
+
+	MaxIntervalRoundTripCount = maxIntervalRoundTripCount
 )
 
 func (p *Peer) IsSweeping() bool {
@@ -52,3 +54,13 @@ func (r Responder) GetRetainedSize() int {
 }
 
 func (s *Server) GetChargedBufferSize() int64 { return s.memory.buffers.GetUsedSize() }
+
+// SetWriteBudget must precede the first connection.
+func (s *Server) SetWriteBudget(writeRate float64) {
+	s.writeBudget.getWriteRate = func() float64 { return writeRate }
+}
+
+// SetWriteBudget must precede the first connection.
+func (p *Pool) SetWriteBudget(writeRate float64) {
+	p.writeBudget.getWriteRate = func() float64 { return writeRate }
+}

@@ -28,7 +28,7 @@ const (
 	FrameError     FrameKind = 3 // A reply whose payload is a pb.Error.
 	FrameMessage   FrameKind = 4 // A one-way message.
 	FramePing      FrameKind = 5
-	FramePong      FrameKind = 6 // Has the ID of its ping, or 0. Its Method is 0 or congestionMark.
+	FramePong      FrameKind = 6 // Has the ID of its ping, or 0. See congestionMark for its Method.
 	FrameClusterID FrameKind = 7 // ID replaces the cluster id that the caller presented in the handshake.
 )
 
@@ -122,14 +122,25 @@ func readFrame(reader *bufio.Reader, onPartialFrame func(FrameHeader, []byte)) (
 	return header, payload, nil
 }
 
-// observedReader invokes onProgress after each read that returns bytes.
+// frameReceiver holds the callbacks of readFrames.
+type frameReceiver struct {
+	onDrained      func()                    // Precedes each read. It may be nil.
+	onProgress     func()                    // Follows each read that returns bytes.
+	onPartialFrame func(FrameHeader, []byte) // See readFrame.
+	handleFrame    func(FrameHeader, []byte) error
+}
+
+// observedReader reports the reads of source to a frameReceiver.
 type observedReader struct {
+	frameReceiver
 	source          io.Reader
-	onProgress      func()
 	hasFilledBuffer bool
 }
 
 func (r *observedReader) Read(buffer []byte) (int, error) {
+	if r.onDrained != nil {
+		r.onDrained()
+	}
 	count, err := r.source.Read(buffer)
 	r.hasFilledBuffer = r.hasFilledBuffer || count == len(buffer)
 	if count > 0 {
@@ -138,12 +149,9 @@ func (r *observedReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readFrames passes each frame of source to handleFrame until either fails. bufferBudget may be nil.
-func readFrames(
-	source io.Reader, bufferBudget *admission.MemoryBudget, onProgress func(),
-	onPartialFrame func(FrameHeader, []byte), handleFrame func(FrameHeader, []byte) error,
-) error {
-	observed := &observedReader{source: source, onProgress: onProgress}
+// readFrames passes each frame of source to receiver until either fails. bufferBudget may be nil.
+func readFrames(source io.Reader, bufferBudget *admission.MemoryBudget, receiver frameReceiver) error {
+	observed := &observedReader{frameReceiver: receiver, source: source}
 	reader := bufio.NewReaderSize(observed, initialReadBufferBytes)
 	retained := retainedBuffer{budget: bufferBudget}
 	defer retained.setSize(0)
@@ -151,9 +159,9 @@ func readFrames(
 		if observed.hasFilledBuffer && reader.Size() < readBufferBytes && retained.setSize(readBufferBytes) {
 			reader = bufio.NewReaderSize(reader, readBufferBytes) // Its reads bypass the initial buffer once that is empty.
 		}
-		header, payload, err := readFrame(reader, onPartialFrame)
+		header, payload, err := readFrame(reader, receiver.onPartialFrame)
 		if err == nil {
-			err = handleFrame(header, payload)
+			err = receiver.handleFrame(header, payload)
 		}
 		if err != nil {
 			return err

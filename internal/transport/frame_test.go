@@ -30,8 +30,8 @@ func FuzzReadFrames(f *testing.F) {
 				return nil
 			}
 		}
-		_ = readFrames(bytes.NewReader(input), nil, func() {}, nil, newCollector(&whole))
-		_ = readFrames(iotest.OneByteReader(bytes.NewReader(input)), nil, func() {}, nil, newCollector(&bytewise))
+		_ = readFrames(bytes.NewReader(input), nil, frameReceiver{onProgress: func() {}, handleFrame: newCollector(&whole)})
+		_ = readFrames(iotest.OneByteReader(bytes.NewReader(input)), nil, frameReceiver{onProgress: func() {}, handleFrame: newCollector(&bytewise)})
 		if !bytes.HasPrefix(input, whole) || !bytes.Equal(whole, bytewise) {
 			t.Fatalf("input %q decodes to %q, and to %q with one-byte reads", input, whole, bytewise)
 		}

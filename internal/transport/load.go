@@ -1,6 +1,10 @@
 package transport
 
-import "github.com/perkv/perkv/internal/admission"
+import (
+	"time"
+
+	"github.com/perkv/perkv/internal/admission"
+)
 
 // GetLoad returns the load signal, which counts the server's pending requests.
 func (s *Server) GetLoad() *admission.Load { return &s.load }
@@ -16,14 +20,18 @@ func isQueuedWork(method Method) bool {
 	return method != MethodReserveKeys && method != MethodKeepAlive && method != MethodForward && method != MethodAttestRangeTerms
 }
 
-// congestionMark is the Method of a periodic pong from a congested server. A caller of an earlier release ignores it.
-const congestionMark Method = 1
+// The Method of a periodic pong has congestionMark if the server is congested. Its other bits hold the write interval that the
+// server asks for, in units of pongIntervalUnit. A caller of an earlier release ignores both.
+const (
+	congestionMark   Method = 1
+	pongIntervalUnit        = 250 * time.Microsecond
+)
 
 // pushPeriodicPong requires c.mutex.
 func (c *serverConnection) pushPeriodicPong() {
-	header := FrameHeader{Kind: FramePong}
+	header := FrameHeader{Kind: FramePong, Method: Method(c.queue.pacer.getInterval()/pongIntervalUnit) << 1}
 	if c.server.load.IsCongested() {
-		header.Method = congestionMark
+		header.Method |= congestionMark
 	}
 	_ = c.queue.pushFrame(header, nil) // Only a payload can fail to encode.
 }

@@ -1,53 +1,254 @@
 package transport
 
 import (
+	"math"
 	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// On a slow network packets and wake-ups cost more than the requests do, and a short delay costs little. A connection
-// whose TCP handshake took at least pacingInterval is paced: while it is busy it writes at most once in that time, and its
-// receiver delays acknowledgements. See journal/scale.md and journal/pacing.md.
+// On a slow network packets and wake-ups cost more than the requests do, and a short delay costs little. A connection whose TCP
+// handshake took at least minWriteInterval is therefore paced. See journal/packet-budget.md.
+//
+//  1. While it is busy, it writes at most once in minWriteInterval, and its receiver delays acknowledgements.
+//  2. While a client's Pool or a Server exceeds its writeBudget, the client writes its requests at longer intervals. The Server
+//     asks for its interval in its pongs.
+//  3. That Server then responds to each write of the client with one write, once it has served the reads in it. A later reply,
+//     such as that of a commit, joins the response to the client's next write.
+//
+// The packets of a process thus depend on its spare CPU time, and not on the number of its peers.
 const (
-	pacingInterval = time.Millisecond
+	minWriteInterval = time.Millisecond
 	// A connection is busy while the moving average of the time between its writes is below busyWriteInterval.
 	busyWriteInterval = 8 * time.Millisecond
+
+	// The interval of rule 2 is at most maxIntervalRoundTripCount round trips, and at most maxWriteInterval.
+	maxIntervalRoundTripCount = 8
+	maxWriteInterval          = 16 * time.Millisecond
+
+	// The budget is spareCPUWriteRate writes a second for each CPU that is idle beyond reservedIdleFraction of the machine, and at
+	// least minCPUWriteRate for each CPU. The machine counts, because most of a packet's cost is outside the process.
+	spareCPUWriteRate    = 10_000
+	minCPUWriteRate      = 750
+	reservedIdleFraction = 0.2
+	budgetWindow         = 200 * time.Millisecond
 )
 
-// writePacer spaces the writes of a paced connection. Only the writer goroutine uses it.
+// writeBudget finds the interval at which the paced connections between clients and nodes, of one Pool or Server, together make
+// as many writes as getWriteRate allows.
+type writeBudget struct {
+	getWriteRate func() float64 // For each second. It is called under mutex.
+	interval     atomic.Int64   // At most minWriteInterval while the writes are within the budget.
+
+	mutex           sync.Mutex
+	windowStartTime time.Time
+	writeCount      int
+}
+
+func newWriteBudget() *writeBudget {
+	var meter idleMeter
+	return &writeBudget{getWriteRate: func() float64 {
+		return computeWriteRate(meter.measureIdleFraction(readCPUTicks()), runtime.GOMAXPROCS(0))
+	}}
+}
+
+func computeWriteRate(idleFraction float64, cpuCount int) float64 {
+	return max(spareCPUWriteRate*(idleFraction-reservedIdleFraction), minCPUWriteRate) * float64(cpuCount)
+}
+
+func (b *writeBudget) getInterval() time.Duration { return time.Duration(b.interval.Load()) }
+
+func (b *writeBudget) recordWrite(now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.writeCount++
+	duration := now.Sub(b.windowStartTime)
+	if duration < budgetWindow {
+		return
+	}
+	// The square root damps the correction, because clients learn a Server's interval up to pongInterval late.
+	usage := float64(b.writeCount) / (duration.Seconds() * b.getWriteRate())
+	interval := float64(max(b.getInterval(), minWriteInterval)) * math.Sqrt(usage)
+	b.interval.Store(int64(min(time.Duration(interval), maxWriteInterval)))
+	b.windowStartTime, b.writeCount = now, 0
+}
+
+// mayWaitForBudget reports whether a frame of method is subject to rules 2 and 3. Timestamp requests have their own pacing.
+func mayWaitForBudget(method Method) bool {
+	return method < MethodForward && method != MethodRelayTimestamps
+}
+
+// isRead reports whether the response to a client's write waits for the reply to a request of method.
+func isRead(method Method) bool { return method == MethodGet || method == MethodScan }
+
+// writePacer computes when a paced connection may write. The mutex of the connection's sendQueue guards it.
 type writePacer struct {
+	budget            *writeBudget // Nil between nodes, whose Raft loops do their own pacing.
+	isServer          bool
+	maxInterval       time.Duration
+	requestedInterval time.Duration // From the server's latest pong.
+
 	writeTime       time.Time
 	averageInterval time.Duration
+	promptTime      time.Time // The earliest time of the next write, by rule 1.
+	dueTime         time.Time // The time of the next write. It is not before promptTime.
 }
 
-// recordWrite returns the earliest time of the next write, or zero if the connection is not busy.
-func (p *writePacer) recordWrite(now time.Time) time.Time {
-	interval := min(now.Sub(p.writeTime), 4*busyWriteInterval)
+// getInterval returns the interval of rule 2, or 0.
+func (p *writePacer) getInterval() time.Duration {
+	if p == nil || p.budget == nil {
+		return 0
+	}
+	if interval := min(max(p.budget.getInterval(), p.requestedInterval), p.maxInterval); interval > minWriteInterval {
+		return interval
+	}
+	return 0
+}
+
+// recordWrite sets promptTime and dueTime.
+func (p *writePacer) recordWrite(now time.Time) {
+	elapsed := min(now.Sub(p.writeTime), 4*busyWriteInterval)
 	if p.writeTime.IsZero() {
-		p.averageInterval = interval
+		p.averageInterval = elapsed
 	}
-	p.writeTime, p.averageInterval = now, p.averageInterval+(interval-p.averageInterval)/16
-	if p.averageInterval >= busyWriteInterval {
-		return time.Time{}
+	p.writeTime, p.promptTime = now, now
+	if p.averageInterval += (elapsed - p.averageInterval) / 16; p.averageInterval < busyWriteInterval {
+		p.promptTime = now.Add(minWriteInterval)
 	}
-	return now.Add(pacingInterval)
+	if p.budget != nil {
+		p.budget.recordWrite(now)
+	}
+	switch interval := p.getInterval(); {
+	case interval == 0:
+		p.dueTime = p.promptTime
+	case p.isServer:
+		p.dueTime = now.Add(interval + interval/2) // The client's next write normally arrives first.
+	default:
+		p.dueTime = now.Add(interval)
+	}
 }
 
-// pacedSocket is a TCP socket on a slow network. A nil pacedSocket is not paced.
-type pacedSocket struct{ connection *net.TCPConn }
+// estimateRoundTrip returns the estimate of the kernel, or of a Network that makes its own, or 0.
+func estimateRoundTrip(socket net.Conn) time.Duration {
+	switch socket := socket.(type) {
+	case *net.TCPConn:
+		return readRoundTrip(socket)
+	case interface{ GetRoundTrip() time.Duration }:
+		return socket.GetRoundTrip()
+	}
+	return 0
+}
+
+// pacedSocket is a socket on a slow network. A nil pacedSocket is not paced.
+type pacedSocket struct {
+	connection *net.TCPConn // Nil on another Network.
+	roundTrip  time.Duration
+}
 
 // detectPacing returns nil unless the new socket has a long round trip. The kernel's measurement of the handshake,
 // unlike one by this process, does not grow with the load on the CPUs.
 func detectPacing(socket net.Conn) *pacedSocket {
-	if connection, isTCP := socket.(*net.TCPConn); isTCP && readRoundTrip(connection) >= pacingInterval {
-		return &pacedSocket{connection}
+	roundTrip := estimateRoundTrip(socket)
+	if roundTrip < minWriteInterval {
+		return nil
 	}
-	return nil
+	connection, _ := socket.(*net.TCPConn)
+	return &pacedSocket{connection, roundTrip}
+}
+
+// newPacer returns nil if s is nil. budget applies only if the caller is a client.
+func (s *pacedSocket) newPacer(budget *writeBudget, isCallerNode, isServer bool) *writePacer {
+	if s == nil {
+		return nil
+	}
+	if isCallerNode {
+		budget = nil
+	}
+	return &writePacer{budget: budget, isServer: isServer, maxInterval: maxIntervalRoundTripCount * s.roundTrip}
 }
 
 // recordRead runs after each read. Linux otherwise answers each read of a one-way stream with a packet of its own.
 func (s *pacedSocket) recordRead() {
-	if s != nil {
+	if s != nil && s.connection != nil {
 		delayAcknowledgements(s.connection)
+	}
+}
+
+// scheduleWrite wakes the writer, at once or at the pacer's dueTime, if it has anything to write.
+func (q *sendQueue) scheduleWrite() {
+	if len(q.buffer) == 0 && len(q.hooks) == 0 {
+		return
+	}
+	if q.isHeld && len(q.buffer) < yieldBelowBytes {
+		if delay := time.Until(q.pacer.dueTime); delay > 0 {
+			q.timer.Reset(delay)
+			return
+		}
+	}
+	if q.isHeld {
+		q.isHeld = false
+		q.timer.Stop()
+	}
+	q.hasFrames.Signal()
+}
+
+// setPacer makes the queue follow pacer, unless that is nil.
+func (q *sendQueue) setPacer(pacer *writePacer) {
+	if q.pacer = pacer; pacer != nil {
+		q.timer = time.AfterFunc(math.MaxInt64, func() {
+			q.hasFrames.L.Lock()
+			defer q.hasFrames.L.Unlock()
+			q.scheduleWrite()
+		})
+		q.timer.Stop()
+	}
+}
+
+// advanceWrite moves the next write of a paced queue forward to dueTime, as far as rule 1 allows.
+func (q *sendQueue) advanceWrite(dueTime time.Time) {
+	if dueTime.Before(q.pacer.promptTime) {
+		dueTime = q.pacer.promptTime
+	}
+	if dueTime.Before(q.pacer.dueTime) {
+		q.pacer.dueTime = dueTime
+		q.scheduleWrite()
+	}
+}
+
+// startResponse implements rule 3 with finishResponse and recordReadReply. It runs after each read of the socket, and keeps the
+// first replies to those requests from leaving alone. It requires c.mutex.
+func (c *serverConnection) startResponse(now time.Time) {
+	if c.isResponding = c.queue.pacer.getInterval() > 0; c.isResponding && len(c.queue.buffer) == 0 {
+		c.queue.pacer.dueTime = slices.MaxFunc([]time.Time{c.queue.pacer.dueTime, now.Add(minWriteInterval)}, time.Time.Compare)
+	}
+}
+
+// finishResponse runs once the reader has dispatched the requests of one read. A read that is slow, or waits for a lock, delays
+// the others by at most minWriteInterval.
+func (c *serverConnection) finishResponse() {
+	if !c.isResponding {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isResponding = false
+	if c.pendingReadCount.Load() > 0 {
+		c.queue.advanceWrite(time.Now().Add(minWriteInterval))
+	} else if len(c.queue.buffer) > 0 {
+		c.queue.advanceWrite(time.Time{})
+	}
+}
+
+func (c *serverConnection) recordReadReply() {
+	if c.pendingReadCount.Add(-1) > 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isResponding && len(c.queue.buffer) > 0 {
+		c.queue.advanceWrite(time.Time{})
 	}
 }

@@ -13,7 +13,8 @@ func TestPacedWriterDelaysOnlyFramesThatFollowAWriteOfABusyConnection(t *testing
 		var mutex sync.Mutex
 		queue := newSendQueue(&mutex)
 		sender, receiver := net.Pipe()
-		go func() { _ = queue.runWriter(sender, true) }()
+		queue.setPacer(&writePacer{})
+		go func() { _ = queue.runWriter(sender) }()
 		pushFrame := func() {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -33,19 +34,19 @@ func TestPacedWriterDelaysOnlyFramesThatFollowAWriteOfABusyConnection(t *testing
 			requireWrite(1, 0)
 		}
 		for range 100 {
-			time.Sleep(pacingInterval)
+			time.Sleep(minWriteInterval)
 			startTime = time.Now()
 			pushFrame()
 			requireWrite(1, 0)
 		}
 		for range 3 {
-			time.Sleep(pacingInterval / 10)
+			time.Sleep(minWriteInterval / 10)
 			pushFrame()
 		}
-		requireWrite(3, pacingInterval)
-		time.Sleep(2 * pacingInterval)
+		requireWrite(3, minWriteInterval)
+		time.Sleep(2 * minWriteInterval)
 		pushFrame()
-		requireWrite(1, 3*pacingInterval)
+		requireWrite(1, 3*minWriteInterval)
 		mutex.Lock()
 		defer mutex.Unlock()
 		queue.close()

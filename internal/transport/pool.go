@@ -50,6 +50,7 @@ type Pool struct {
 	blockingCalls  blockingCallPool
 
 	congestionCount atomic.Int64
+	writeBudget     *writeBudget
 
 	mutex sync.Mutex                        // Serializes the replacement of peers.
 	peers atomic.Pointer[map[peerKey]*Peer] // Copied on write.
@@ -59,7 +60,7 @@ type Pool struct {
 func NewPool(config PoolConfig) *Pool {
 	config.Network = cmp.Or[Network](config.Network, TCPNetwork{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	pool := &Pool{Events: event.NewRecorder(event.Config{}), config: config}
+	pool := &Pool{Events: event.NewRecorder(event.Config{}), config: config, writeBudget: newWriteBudget()}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.peers.Store(&map[peerKey]*Peer{})
 	return pool

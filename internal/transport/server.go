@@ -46,6 +46,7 @@ type Server struct {
 	workers         workerPool
 	load            admission.Load
 	clientTraffic   clientTraffic
+	writeBudget     *writeBudget
 	maxPendingCount int
 	connections     *connectionLimit
 	memory          serverMemory
@@ -64,7 +65,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on address %q: %w", config.Address, err)
 	}
-	server := &Server{config: config, listener: listener, warnings: rate.NewLimiter(1, 10)}
+	server := &Server{config: config, listener: listener, warnings: rate.NewLimiter(1, 10), writeBudget: newWriteBudget()}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	budget := computeHandlerBudget(cmp.Or(config.MemoryLimit, defaultMemoryLimit))
 	server.memory.initialize(admission.GetMemoryShares(cmp.Or(config.MemoryLimit, defaultMemoryLimit)))

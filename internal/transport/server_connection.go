@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/admission"
@@ -39,6 +40,9 @@ type serverConnection struct {
 	queue *sendQueue
 	// A periodic pong waits for the next reply, to share its write, if a reply has proved liveness since the previous one.
 	hasReplied, isPongDeferred bool
+	// isResponding is set between startResponse and finishResponse. The reader, which alone writes it, may read it without mutex.
+	isResponding     bool
+	pendingReadCount atomic.Int32 // Of the requests whose Responder has isAwaited.
 }
 
 func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
@@ -65,8 +69,9 @@ func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 				abort(err)
 			})()
 		}
-		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream, c.pacing != nil)) })
-		err = readFrames(c.stream, &s.memory.buffers, c.acknowledgeProgress, c.reportPartialFrame, c.handleFrame)
+		c.queue.setPacer(c.pacing.newPacer(s.writeBudget, c.callerEpoch != nil, true))
+		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream)) })
+		err = readFrames(c.stream, &s.memory.buffers, frameReceiver{c.finishResponse, c.acknowledgeProgress, c.reportPartialFrame, c.handleFrame})
 	}
 	_, isNetworkError := errors.AsType[*net.OpError](err)
 	if !isNetworkError && !errors.Is(err, io.EOF) && ctx.Err() == nil {
@@ -91,6 +96,7 @@ func (c *serverConnection) acknowledgeProgress() {
 	isPongDue := now.Sub(c.lastPongTime) >= pongInterval
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.startResponse(now)
 	if isPongDue {
 		c.lastPongTime, c.isPongDeferred, c.hasReplied = now, c.hasReplied && !c.hasPartialFrame, false
 		if !c.isPongDeferred {
@@ -114,7 +120,10 @@ func (c *serverConnection) handleFrame(header FrameHeader, payload []byte) error
 	c.hasPartialFrame = false
 	switch header.Kind {
 	case FrameRequest:
-		responder := Responder{connection: c, id: header.ID, method: header.Method}
+		responder := Responder{connection: c, id: header.ID, method: header.Method, isAwaited: c.isResponding && isRead(header.Method)}
+		if responder.isAwaited {
+			c.pendingReadCount.Add(1)
+		}
 		if isQueuedWork(header.Method) {
 			c.server.load.RecordArrival()
 			c.countClientRequest()
@@ -150,6 +159,7 @@ type Responder struct {
 	connection *serverConnection
 	id         uint64
 	method     Method
+	isAwaited  bool // The request counts in pendingReadCount.
 }
 
 // GetContext returns a context that ends when the caller's connection closes.
@@ -167,6 +177,9 @@ func (r Responder) Reply(response Message, err error) {
 	}
 	if err := r.pushReply(kind, response); err != nil {
 		_ = r.pushReply(FrameError, kv.ConvertError(err)) // This error is small, so it is always accepted.
+	}
+	if r.isAwaited {
+		r.connection.recordReadReply()
 	}
 }
 

@@ -9,13 +9,16 @@ import (
 // other follower, a lazy one, and defers them. To Raft that is a delay of the network, so safety does not depend on it.
 // See journal/eager-followers.md.
 //
-// A deferred append leaves with the next flush of its outbox, or earlier:
+// A deferred append leaves with the next flush of its outbox that extendDeferral does not skip, or earlier:
 //   - when one of its entries is overdue for its commit, because an eager follower or the leader's own sync is late;
 //   - before any message that depends on it or that it could contradict: another append, a commit index update, a step-down;
 //   - when it reaches maxDeferredEntryCount or maxDeferredSize.
 const (
 	maxDeferredEntryCount = maxInflightAppends / 4
 	maxDeferredSize       = catchUpChunkSize
+
+	// See extendDeferral. With flushInterval and a round trip it stays below a tick, after which a follower counts as stuck.
+	maxCommittedDeferral = 50 * time.Millisecond
 
 	// See isLatencyBound.
 	maxLatencyBoundEntryCount = 12
@@ -24,9 +27,10 @@ const (
 
 // deferredAppend is the part of a follower that merges its appends.
 type deferredAppend struct {
-	message   message   // It has entries only while it is deferred.
-	size      int64     // Of the data of message.entries.
-	startTime time.Time // When the first of message.entries was deferred.
+	message      message   // It has entries only while it is deferred.
+	size         int64     // Of the data of message.entries.
+	startTime    time.Time // When the first of message.entries was deferred.
+	flushedIndex uint64    // The follower's sentIndex at the previous flush of its outbox.
 
 	// overdueIndex, if not 0, is an entry that the eager followers were sent at least minFallbackDelay before this one. Those
 	// that lack it when this follower acknowledges it are demoted.
@@ -52,7 +56,7 @@ func (f *follower) mayBeEager() bool {
 // are a notable part of a commit. Those callers gain more from the fastest quorum of all disks than from saved messages.
 func (f *follower) isLatencyBound() bool {
 	h := f.group.host
-	return h.inflightEntryCount.Load() <= maxLatencyBoundEntryCount && f.group.loop.pacer.interval == 0 && !h.config.PrefersLazyFollowers &&
+	return h.inflightEntryCount.Load() <= maxLatencyBoundEntryCount && f.group.loop.pacer.proposalInterval == 0 && !h.config.PrefersLazyFollowers &&
 		latencyBoundSyncDivisor*h.getSyncLatency() > f.outbox.appendLatency
 }
 
@@ -107,6 +111,19 @@ func (f *follower) sendAppend(m *message) {
 		l.firstCommitDeadline = deadline.time
 	}
 	l.commitDeadlines = append(l.commitDeadlines, deadline)
+}
+
+// extendDeferral reports whether a flush of the outbox skips the deferred append of f, so that it merges further entries. A
+// range of a store with hundreds gets an entry less often than the outbox is flushed. The flush does send an entry that has
+// been uncommitted since the previous one, which bounds the delay that a late eager follower causes.
+func (f *follower) extendDeferral(now time.Time) bool {
+	g, d := f.group, &f.deferred
+	if len(d.message.entries) == 0 || now.Sub(d.startTime) >= maxCommittedDeferral || !g.loop.pacer.isBusy {
+		return false
+	}
+	isCommitLate := g.commit < d.flushedIndex
+	d.flushedIndex = f.sentIndex
+	return !isCommitLate
 }
 
 // sendMessage sends an append or a commit index update.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -253,5 +254,41 @@ func TestAllFollowersAreEagerForASingleCallerIfSyncsTakeTime(t *testing.T) {
 		c.checkEagerNodes(leader, 2, 3)
 		entryCount.Add(maxLatencyBoundEntryCount)
 		c.checkEagerNodes(leader, 2)
+	})
+}
+
+func TestBusyLoopMergesTheCommittedEntriesOfSeveralFlushes(t *testing.T) {
+	const (
+		groupCount    = 160
+		roundCount    = 20
+		entryInterval = flushInterval + flushInterval/4 // For each group, so one flush alone merges nothing.
+	)
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		var leaders []*listMachine
+		for groupID := range uint64(groupCount) {
+			leaders = append(leaders, c.bootstrapGroup(groupID+1, 1, 2, 3))
+		}
+		time.Sleep(2 * time.Second)
+		leaders = slices.DeleteFunc(leaders, func(leader *listMachine) bool { return leader.group.loop != leaders[0].group.loop })
+		runRounds := func() {
+			for range roundCount {
+				for _, leader := range leaders {
+					time.Sleep(entryInterval/time.Duration(len(leaders)) - measureProposal(t, leader))
+				}
+			}
+		}
+		runRounds()
+		var appendCount atomic.Int64
+		c.filterMessages(func(m *message) simnet.Action {
+			if len(m.entries) > 0 && kv.GetNodeID(m.to) == 3 {
+				appendCount.Add(1)
+			}
+			return simnet.Action{}
+		})
+		runRounds()
+		if entryCount := roundCount * len(leaders); appendCount.Load() > int64(entryCount/2) {
+			t.Errorf("append_count=%d for entry_count=%d of the lazy follower: expected at most half", appendCount.Load(), entryCount)
+		}
+		c.waitForConvergence(leaders[0].group.id, idleConvergenceTime+maxCommittedDeferral)
 	})
 }

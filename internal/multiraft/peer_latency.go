@@ -50,11 +50,11 @@ func (l *peerLatency) countsSilentTick() bool {
 // 0 for about a second after the heartbeats have begun, and for a peer of an earlier release.
 func (p *peer) getLatency() time.Duration { return time.Duration(p.latency.appendLatency.Load()) }
 
-// getQueueingDelay returns the part of the recent round trip that the network does not explain.
-func (l *peerLatency) getQueueingDelay() time.Duration {
+// getRoundTrip returns the recent round trip and its lowest value.
+func (l *peerLatency) getRoundTrip() (recent, floor time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return max(l.roundTrip.GetLatency(time.Now())-floorFactor*l.roundTrip.GetFloor(), 0)
+	return l.roundTrip.GetLatency(time.Now()), l.roundTrip.GetFloor()
 }
 
 func (l *peerLatency) createProbe() *pb.RoundTripProbe {
@@ -79,7 +79,7 @@ func (l *peerLatency) recordHeartbeat(heartbeat *pb.RaftHeartbeat) {
 type localLatency struct {
 	schedulingUs, syncUs, cpuUsageMillicores atomic.Uint32
 	appendLatency                            atomic.Int64 // See getSyncLatency.
-	queueingDelay                            atomic.Int64 // See estimateQueueingDelay.
+	proposalInterval                         atomic.Int64 // See computeProposalInterval.
 	isSlow                                   atomic.Bool  // See SetSlowNodes.
 
 	scheduling, sync health.Sampler

@@ -2,78 +2,108 @@ package multiraft
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
-// Each turn of a loop costs a sync, a frame to each peer and an entry for each group, however little input it has. While
-// messages wait in queues anyway, a loop therefore collects its input for about as long. See journal/pacing.md.
+// Each turn with proposals costs a sync, a frame to each eager follower, their syncs and their responses, however few proposals
+// it has. While messages wait in queues or on the network anyway, a busy loop therefore collects its proposals. Appends and
+// acknowledgements then arrive in batches by themselves, so a commit waits once, and not at each of its three steps.
+// See journal/packet-budget.md.
 const (
 	// The queueing delay is the part of a round trip beyond floorFactor times its lowest value, which allows for the network's jitter.
-	floorFactor     = 3
-	minTurnInterval = 1500 * time.Microsecond
-	maxTurnInterval = 4 * time.Millisecond
-	// minPacedInputCount is the number of messages and commands that a paced turn must collect on average.
-	minPacedInputCount = 4
+	floorFactor = 3
 
-	// From minSyncQueueingDelay on, a busy node spends at most 1/syncLatencyFactor of the time in syncs, unless the interval would
-	// exceed syncQueueingFactor times the queueing delay, or maxSyncInterval. That matters if several stores share a disk.
-	minSyncQueueingDelay = 700 * time.Microsecond
-	syncLatencyFactor    = 5
-	syncQueueingFactor   = 8
-	maxSyncInterval      = 8 * time.Millisecond
+	// A proposal waits for up to queueingFactor times a queueing delay of at least minQueueingDelay, or roundTripFactor times a
+	// lowest round trip of at least minSlowRoundTrip.
+	minQueueingDelay    = 700 * time.Microsecond
+	queueingFactor      = 4
+	minSlowRoundTrip    = time.Millisecond
+	roundTripFactor     = 2
+	maxProposalInterval = 3500 * time.Microsecond
+
+	// A loop is busy if it gets minBusyInputCount messages and commands in pacedTurnInterval, on average.
+	pacedTurnInterval = time.Millisecond
+	minBusyInputCount = 4
 )
 
-// turnPacer holds the minimum time between the starts of two turns. Only a loop's goroutine modifies it.
+// turnPacer spaces the turns of a loop, and those that propose. Only a loop's goroutine uses it.
 type turnPacer struct {
-	interval   time.Duration // 0, or from minTurnInterval to maxTurnInterval.
-	inputCount int           // Messages and commands since updateTime.
-	updateTime time.Time
-	isBusy     atomic.Bool // The input would suffice for maxTurnInterval. The monitor reads it.
+	isBusy           bool
+	proposalInterval time.Duration // 0 unless the loop is paced.
+	inputCount       int           // Messages and commands since updateTime.
+	updateTime       time.Time
+
+	proposalTime time.Time // The start of the last turn that proposed.
+	heldGroups   []*Group  // Groups whose proposals wait for proposalInterval, possibly with duplicates.
 }
 
 // updateInterval runs once for each tick.
-func (p *turnPacer) updateInterval(queueingDelay time.Duration, now time.Time) {
-	hasInput := func(interval time.Duration) bool {
-		return time.Duration(p.inputCount)*interval/minPacedInputCount >= now.Sub(p.updateTime)
-	}
-	p.isBusy.Store(hasInput(maxTurnInterval))
-	p.interval = min(queueingDelay, maxTurnInterval)
-	if p.interval < minTurnInterval || !hasInput(p.interval) {
-		p.interval = 0
-	}
-	p.inputCount, p.updateTime = 0, now
-}
-
-// updatePacing publishes the queueing delay to the loops, and sets the log's sync interval. The monitor calls it once a tick.
-func (h *Host) updatePacing(peers []*peer) {
-	queueingDelay, syncInterval := estimateQueueingDelay(peers), time.Duration(0)
-	h.latency.queueingDelay.Store(int64(queueingDelay))
-	if queueingDelay >= minSyncQueueingDelay && slices.ContainsFunc(h.loops, func(l *loop) bool { return l.pacer.isBusy.Load() }) {
-		syncLatency := time.Duration(h.latency.syncUs.Load()) * time.Microsecond
-		syncInterval = min(syncLatencyFactor*syncLatency, syncQueueingFactor*queueingDelay, maxSyncInterval)
-	}
-	h.log.SetSyncInterval(syncInterval)
-}
-
-// waitForTurn returns once the turn after the one that began at startTime is due.
-func (p *turnPacer) waitForTurn(startTime time.Time) {
-	if p.interval > 0 {
-		time.Sleep(p.interval - time.Since(startTime))
+func (p *turnPacer) updateInterval(proposalInterval time.Duration, now time.Time) {
+	p.isBusy = time.Duration(p.inputCount)*pacedTurnInterval/minBusyInputCount >= now.Sub(p.updateTime)
+	p.proposalInterval, p.inputCount, p.updateTime = 0, 0, now
+	if p.isBusy {
+		p.proposalInterval = proposalInterval
 	}
 }
 
-// estimateQueueingDelay returns the lower median of the monitored peers' queueing delays, which one slow peer does not raise.
-func estimateQueueingDelay(peers []*peer) time.Duration {
-	var delays []time.Duration
-	for _, p := range peers {
-		if p.isMonitored() && p.isReachable() {
-			delays = append(delays, p.latency.getQueueingDelay())
+// mayPropose reports whether the turn that began at now proposes.
+func (p *turnPacer) mayPropose(now time.Time) bool {
+	return now.Equal(p.proposalTime) || now.Sub(p.proposalTime) >= p.proposalInterval
+}
+
+// holdProposals reports whether the proposals of g wait for a later turn.
+func (l *loop) holdProposals(g *Group) bool {
+	p := &l.pacer
+	if p.mayPropose(l.now) || !g.queue.hasProposals() {
+		return false
+	}
+	p.heldGroups = append(p.heldGroups, g)
+	return true
+}
+
+// releaseProposals makes this turn visit the held groups if it may propose.
+func (l *loop) releaseProposals() {
+	if p := &l.pacer; p.mayPropose(l.now) {
+		for _, g := range p.heldGroups {
+			g.markDirty()
 		}
+		p.heldGroups = resetSlice(p.heldGroups)
 	}
-	if len(delays) == 0 {
+}
+
+// waitForTurn returns once the loop has input and its next turn is due.
+func (l *loop) waitForTurn() {
+	p := &l.pacer
+	if len(p.heldGroups) > 0 {
+		l.scheduleTurn(p.proposalTime.Add(p.proposalInterval))
+	}
+	if p.proposalInterval > 0 {
+		time.Sleep(pacedTurnInterval - time.Since(l.now))
+	}
+	<-l.wakeup
+}
+
+// computeProposalInterval returns the interval for a busy loop: the lower median over the monitored peers, which one slow peer
+// does not raise.
+func computeProposalInterval(peers []*peer) time.Duration {
+	var intervals []time.Duration
+	for _, p := range peers {
+		if !p.isMonitored() || !p.isReachable() {
+			continue
+		}
+		var interval time.Duration
+		roundTrip, floor := p.latency.getRoundTrip()
+		if queueingDelay := roundTrip - floorFactor*floor; queueingDelay >= minQueueingDelay {
+			interval = queueingFactor * queueingDelay
+		}
+		if floor >= minSlowRoundTrip {
+			interval = max(interval, roundTripFactor*floor)
+		}
+		intervals = append(intervals, min(interval, maxProposalInterval))
+	}
+	if len(intervals) == 0 {
 		return 0
 	}
-	slices.Sort(delays)
-	return delays[(len(delays)-1)/2]
+	slices.Sort(intervals)
+	return intervals[(len(intervals)-1)/2]
 }

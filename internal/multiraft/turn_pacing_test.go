@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -31,12 +30,12 @@ func countEntriesOfStream(t *testing.T, leader *listMachine, commandCount int, i
 	return int(getLastIndex() - firstIndex)
 }
 
-func TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed(t *testing.T) {
+func TestProposalsArePacedOnlyWhileTheLoopIsBusyAndMostPeersAreDelayed(t *testing.T) {
 	const (
-		delay           = 3 * maxTurnInterval
-		commandCount    = 600
-		commandInterval = entryInterval / 2
-		pacedCount      = int(commandCount * commandInterval / maxTurnInterval)
+		delay           = maxProposalInterval
+		commandCount    = 1000
+		commandInterval = pacedTurnInterval / minBusyInputCount / 2
+		pacedCount      = int(commandCount * commandInterval / maxProposalInterval)
 	)
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapMeasuredGroup(1)
@@ -52,7 +51,7 @@ func TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed(t *testing.T) {
 			if latency := measureProposal(t, leader); step.isPaced && latency != delay+testLatency {
 				t.Errorf("latency=%v for a single caller: expected the round trip, %v", latency, delay+testLatency)
 			}
-			countEntriesOfStream(t, leader, commandCount, commandInterval) // Lasts longer than a tick.
+			countEntriesOfStream(t, leader, 2*commandCount, commandInterval) // Covers a whole tick.
 			entryCount := countEntriesOfStream(t, leader, commandCount, commandInterval)
 			if step.isPaced != (entryCount <= 2*pacedCount) {
 				t.Errorf("node=%s latency=%v entry_count=%d: expected is_paced=%v, which means about %d entries",
@@ -62,39 +61,28 @@ func TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed(t *testing.T) {
 	})
 }
 
-func TestSyncsArePacedOnlyWhileTheNodeIsBusyAndItsPeersAreDelayed(t *testing.T) {
+func TestCommitOfABusyLoopOnASlowNetworkWaitsForOneProposalInterval(t *testing.T) {
 	const (
-		syncDelay       = maxSyncInterval / 4
-		commandCount    = 600
-		commandInterval = entryInterval / 2
-		pacedCount      = uint64(commandCount * commandInterval / maxSyncInterval)
+		roundTrip       = 4 * time.Millisecond
+		commandCount    = 2000
+		commandInterval = pacedTurnInterval / minBusyInputCount / 2
+		maxLatency      = roundTrip + maxProposalInterval + 3*pacedTurnInterval
 	)
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.network.SetDefaultLink(simnet.Link{Latency: roundTrip / 2})
 		leader := c.bootstrapMeasuredGroup(1)
-		c.nodes[1].syncDelay.Store(int64(syncDelay))
-		c.nodes[3].syncDelay.Store(int64(2 * maxSyncInterval)) // A commit thus needs the leader's sync.
-		log := leader.process.host.log
-		for _, latency := range []time.Duration{testLatency, minTurnInterval} { // Neither paces the loop.
-			c.network.SetLink("node1", "node2", simnet.Link{Latency: latency})
-			c.network.SetLink("node1", "node3", simnet.Link{Latency: latency})
-			var latencies []time.Duration
-			for range 30 { // The node measures its syncs, and is not busy.
-				time.Sleep(tickInterval)
-				measureProposal(t, leader)
-				latencies = append(latencies, measureProposal(t, leader))
+		countEntriesOfStream(t, leader, commandCount, commandInterval)
+		var callers sync.WaitGroup
+		callers.Go(func() {
+			for range 40 {
+				if latency := measureProposal(t, leader); latency > maxLatency {
+					t.Errorf("latency=%v: expected at most %v", latency, maxLatency)
+				}
 			}
-			// Pacing would delay every one of these, whereas other syncs of the log delay a few.
-			if latencies = latencies[20:]; slices.Min(latencies) > syncDelay {
-				t.Errorf("latencies=%v for a single caller: expected %v", latencies, syncDelay)
-			}
-			countEntriesOfStream(t, leader, 3*commandCount, commandInterval)
-			firstSequence := log.GetPosition().Sequence
-			countEntriesOfStream(t, leader, commandCount, commandInterval)
-			syncCount, isPaced := log.GetPosition().Sequence-firstSequence, latency == minTurnInterval
-			if isPaced != (syncCount <= 2*pacedCount) {
-				t.Errorf("latency=%v sync_count=%d: expected is_paced=%v, which means about %d syncs", latency, syncCount, isPaced, pacedCount)
-			}
-			time.Sleep(time.Second)
+		})
+		if count, limit := countEntriesOfStream(t, leader, commandCount, commandInterval), commandCount*commandInterval/maxProposalInterval+5; count > int(limit) {
+			t.Errorf("entry_count=%d: expected at most %d", count, limit)
 		}
+		callers.Wait()
 	})
 }

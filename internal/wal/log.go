@@ -67,8 +67,7 @@ type Position struct{ Incarnation, Nonce, Sequence uint64 }
 
 // Log is safe for concurrent use.
 type Log struct {
-	syncInterval atomic.Int64 // In nanoseconds.
-	syncLatency  atomic.Int64 // See TakeSyncLatency.
+	syncLatency atomic.Int64 // See TakeSyncLatency.
 
 	config     Config
 	recycler   *recycler

@@ -55,6 +55,7 @@ type Result struct {
 	ReadCount         int // Successful gets, multi-gets and scans.
 	ChangeCount       int // Changes that feeds delivered.
 	SequencedRowCount int // Rows that statements listed.
+	RevertedKeyCount  int // Keys that successful reverts reported.
 	CheckedKeyCount   int // Results for one key that were compared with the committed versions.
 	UncheckedKeyCount int // Results for one key that depend on an unresolved or unordered batch.
 }
@@ -72,8 +73,9 @@ func (r *Result) GetError() error {
 
 func (r *Result) String() string {
 	return fmt.Sprintf("violations=%d commits=%d batch_commits=%d loads=%d aborts=%d resolved=%d unresolved=%d reads=%d "+
-		"changes=%d sequenced_rows=%d checked_keys=%d unchecked_keys=%d", r.ViolationCount, r.CommitCount, r.BatchCommitCount, r.LoadCount,
-		r.AbortCount, r.ResolvedCount, r.UnresolvedCount, r.ReadCount, r.ChangeCount, r.SequencedRowCount, r.CheckedKeyCount, r.UncheckedKeyCount)
+		"changes=%d sequenced_rows=%d reverted_keys=%d checked_keys=%d unchecked_keys=%d", r.ViolationCount, r.CommitCount, r.BatchCommitCount, r.LoadCount,
+		r.AbortCount, r.ResolvedCount, r.UnresolvedCount, r.ReadCount, r.ChangeCount, r.SequencedRowCount, r.RevertedKeyCount,
+		r.CheckedKeyCount, r.UncheckedKeyCount)
 }
 
 type checker struct {
@@ -110,6 +112,7 @@ func Check(records []Record, options Options) *Result {
 	c.checkReads()
 	c.checkFeeds()
 	c.checkStatements()
+	c.checkReverts()
 	c.checkFinalCoverage()
 	c.checkOutages()
 	c.checkReadLatency()
@@ -136,6 +139,10 @@ func validateRecord(record *Record) error {
 	case KindRangeOutage, KindChanges:
 		if record.Scan == nil {
 			return errors.New("scan is missing")
+		}
+	case KindRevert:
+		if needsTimestamp = !record.IsFinal; record.Scan == nil || record.Revert == nil {
+			return errors.New("scan or revert is missing")
 		}
 	case KindBatch, KindOracleOutage, KindFault:
 	default:

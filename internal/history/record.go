@@ -34,6 +34,7 @@ const (
 	KindLoad         Kind = "load"          // ID, Timestamp (the snapshot), Operations (inserts). Its outcome has no Timestamp.
 	KindOutcome      Kind = "outcome"       // ID, Status, Timestamp (the commit), Sequence, Values, Failure, Error.
 	KindChanges      Kind = "changes"       // Scan, AfterTS, Timestamp (the resolved one), Changes, Rows (the span after their replay).
+	KindRevert       Kind = "revert"        // Scan, Revert, and either Timestamp (the start) and the written Keys, or IsFinal and the reported Keys.
 	KindRangeOutage  Kind = "range_outage"  // Scan: no range in that span had a live majority during the interval.
 	KindOracleOutage Kind = "oracle_outage" // The meta group had no live majority during the interval.
 	KindFault        Kind = "fault"         // Error describes a fault. Reads may be slow during the interval.
@@ -89,6 +90,7 @@ type Record struct {
 	AfterTS    uint64     `json:"after_ts,omitempty,string"` // The consumer's cursor before the batch of Changes.
 	Changes    []Change   `json:"changes,omitempty"`
 	Statement  *Statement `json:"statement,omitempty"`
+	Revert     *Revert    `json:"revert,omitempty"`
 }
 
 // Operation is one step of a transaction or batch.

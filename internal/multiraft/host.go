@@ -66,6 +66,9 @@ type Config struct {
 	MayExtendFenceRecord func() bool
 	// MayRelocateEntries reports whether the log may contain relocation records. Nil means false.
 	MayRelocateEntries func() bool
+	// RelocatesAllLogs keeps relocating the oldest entries of every group. It is off because it only adds writes. The simulation sets
+	// it, since its logs are too small to need a relocation. See journal/simulation.md.
+	RelocatesAllLogs bool
 	// DiscardsConflicts is for an application that acknowledges no entry that a leader could lack. A replica whose
 	// committed entries conflict with the leader's then installs a snapshot, instead of failing with ErrLogConflict.
 	DiscardsConflicts bool

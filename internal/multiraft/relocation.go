@@ -13,7 +13,7 @@ type pinnedLog struct {
 // limit. Each segment is released before the next is copied, so the move needs the space of one segment. It ends early if another
 // log pins the oldest segment.
 func (h *Host) relocateLogs(logs []pinnedLog) error {
-	if h.config.MayRelocateEntries == nil || !h.config.MayRelocateEntries() {
+	if !h.mayRelocateEntries() {
 		return nil
 	}
 	var totalSize, copiedSize int64
@@ -31,6 +31,27 @@ func (h *Host) relocateLogs(logs []pinnedLog) error {
 		}
 	}
 	return nil
+}
+
+func (h *Host) mayRelocateEntries() bool {
+	return h.config.MayRelocateEntries != nil && h.config.MayRelocateEntries()
+}
+
+// relocateAllLogs runs one relocation for each log, if Config.RelocatesAllLogs is set.
+func (h *Host) relocateAllLogs() error {
+	if !h.config.RelocatesAllLogs || !h.mayRelocateEntries() {
+		return nil
+	}
+	var logs []pinnedLog
+	err := h.visitGroups(func(g *Group) {
+		for _, log := range append(g.log.ListDetachedLogs(), g.log) {
+			logs = append(logs, pinnedLog{group: g, log: log})
+		}
+	})
+	for index := 0; index < len(logs) && err == nil; index++ {
+		_, err = h.relocateEntries(logs[index])
+	}
+	return err
 }
 
 // relocateEntries runs one wal.Relocation, and returns its size. The wait for its sync bounds the unsynced copies.

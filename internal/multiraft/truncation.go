@@ -37,6 +37,9 @@ func (h *Host) runTruncation() {
 	}
 	dueSize := drawDueSize(30, 100)
 	_ = h.pollUntil(h.ctx, truncationInterval, func() (bool, error) {
+		if err := h.relocateAllLogs(); err != nil {
+			return false, err
+		}
 		if current := h.getMaxLogSize(); current != maxSize {
 			maxSize, lastSize = current, 0
 			dueSize = drawDueSize(75, 110)

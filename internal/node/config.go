@@ -49,6 +49,8 @@ type Config struct {
 	DetectsPauses bool
 	// PrefersLazyFollowers is multiraft.Config.PrefersLazyFollowers.
 	PrefersLazyFollowers bool
+	// RelocatesAllLogs is multiraft.Config.RelocatesAllLogs, for a store.
+	RelocatesAllLogs bool
 }
 
 // CheckClusterID returns an error if storedID, which is 0 for an empty data directory, contradicts c.ClusterID.

@@ -63,6 +63,8 @@ type Options struct {
 	MemoryLimit      int           // For the keys and values of one part of the span. 0 selects a default.
 	// ReportOutcomes receives the outcomes of transactions that have committed. Its error ends the revert.
 	ReportOutcomes func([]Outcome) error
+	// ObserveAttempt, if not nil, lets a test record each transaction before its commit. Calls may be concurrent.
+	ObserveAttempt func(*client.Transaction, []Outcome)
 }
 
 // ErrNoProgress reports that Options.RetryTimeout has passed.
@@ -186,6 +188,9 @@ func (r *reverter) revertKeys(ctx context.Context, keys []*changedKey) ([]Outcom
 			if err != nil {
 				return err
 			}
+		}
+		if r.ObserveAttempt != nil {
+			r.ObserveAttempt(transaction, outcomes)
 		}
 		return nil
 	})

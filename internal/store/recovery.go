@@ -80,6 +80,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		Resumption:           resumption,
 		RecordDiscard:        s.recordDiscard,
 		MayExtendFenceRecord: func() bool { return s.features.IsActive(version.ExtendedFenceRecord) },
+		RelocatesAllLogs:     s.config.RelocatesAllLogs,
 		MayRelocateEntries:   func() bool { return s.features.IsActive(version.LogRelocation) },
 		StopRecord:           s.loadStopRecord(),
 		GetServiceSilence:    s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.

@@ -85,6 +85,8 @@ func (s *simulation) injectFaults(random *rand.Rand) {
 	group.Go(func() { s.splitWallets(ctx) })
 	group.Go(func() { s.deleteSpans(ctx) })
 	group.Go(func() { s.sendBursts(ctx) })
+	group.Go(func() { s.sendBlindWrites(ctx) })
+	group.Go(func() { s.revertWindows(ctx) })
 	group.Go(func() { s.runUpgrade(ctx) })
 	for index := range 1 + random.Uint64N(maxInjectorCount) {
 		group.Go(func() { s.runInjector(ctx, s.newRandom(streamFaults+index), faults, maxPause) })

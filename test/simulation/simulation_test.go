@@ -40,6 +40,9 @@ const (
 // The last seed of each coldSeedPeriod spreads its batches evenly over coldKeyCount keys, so that more take the fast path.
 const coldSeedPeriod, coldKeyCount = 10, 1000
 
+// In one seed of each relocationSeedPeriod, the stores keep relocating their Raft logs.
+const relocationSeedPeriod = 4
+
 // clusterShape is the initial number of voters in each Raft group.
 type clusterShape struct{ replicaCount, metaCount int }
 
@@ -165,6 +168,7 @@ func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
 		Seed: s.seed, SyncDelay: s.syncDelay, Network: s.network, LogOutput: logFile,
 		ConfigureNode: func(_ *testcluster.Node, config *node.Config) {
 			config.GetWorkTime, config.PrefersLazyFollowers = simulateWorkTime, s.seed%3 != 0
+			config.RelocatesAllLogs = s.seed%relocationSeedPeriod == 1
 		},
 	}
 	config.IsUnfinalized = s.startsUnfinalized()

@@ -52,8 +52,9 @@ type Driver struct {
 	recorder *history.Recorder
 	config   Config
 
+	workerCount atomic.Uint64 // Of all runs.
+
 	mutex      sync.Mutex
-	runCount   uint64
 	unresolved []unknownOutcome
 
 	lateResolutions lateResolutionQueue
@@ -91,21 +92,21 @@ func (d *Driver) GetKey(index int) []byte {
 // Run starts operations until ctx ends, and waits for them. A call in progress ends by its own timeout.
 // It returns an error only if the client refuses a valid call; failed requests are part of the history.
 func (d *Driver) Run(ctx context.Context) error {
-	d.mutex.Lock()
-	firstWorkerID := d.runCount * uint64(d.config.WorkerCount)
-	d.runCount++
-	d.mutex.Unlock()
-
 	var group sync.WaitGroup
 	errs := make([]error, d.config.WorkerCount)
-	for index := range errs {
-		id := firstWorkerID + uint64(index)
-		w := &worker{Driver: d, id: id, random: rand.New(rand.NewPCG(d.config.Seed, id))}
-		w.lastValues = map[history.Key][]byte{}
+	for index, w := range d.newWorkers(len(errs)) {
 		group.Go(func() { errs[index] = w.runOperations(ctx) })
 	}
 	group.Wait()
 	return errors.Join(errs...)
+}
+
+func (d *Driver) newWorkers(count int) (workers []*worker) {
+	for range count {
+		id := d.workerCount.Add(1) - 1
+		workers = append(workers, &worker{Driver: d, id: id, random: rand.New(rand.NewPCG(d.config.Seed, id)), lastValues: map[history.Key][]byte{}})
+	}
+	return workers
 }
 
 // ResolveOutcomes calls ResolveCommit on every write whose outcome is still unknown.

@@ -89,7 +89,7 @@ func (w *worker) prepareAttempt(transaction *client.Transaction, keys []history.
 	isReadOK := func(read history.Record) bool {
 		return w.callWithTimeout(func(ctx context.Context) error { return w.readKeys(ctx, transaction, read) }) == nil
 	}
-	if w.random.IntN(3) > 0 && !isReadOK(history.Record{Keys: keys}) {
+	if !w.isBlind && w.random.IntN(3) > 0 && !isReadOK(history.Record{Keys: keys}) {
 		return nil, errReadFailed
 	}
 	w.sleepRarely()
@@ -100,7 +100,7 @@ func (w *worker) prepareAttempt(transaction *client.Transaction, keys []history.
 			return nil, fmt.Errorf("buffer %s of key=%q: %w", operations[index].Kind, key, err)
 		}
 	}
-	if read := w.drawRead(); w.random.IntN(4) == 0 {
+	if read := w.drawRead(); !w.isBlind && w.random.IntN(4) == 0 {
 		if read.Operations = operations; !isReadOK(read) {
 			return nil, errReadFailed
 		}

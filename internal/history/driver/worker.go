@@ -24,6 +24,7 @@ type worker struct {
 	random       *rand.Rand
 	valueCount   int
 	isRetained   bool // The result of KeepsOutcomes at the start of the current operation.
+	isBlind      bool // Its transactions read nothing.
 	lastCommitTS client.Timestamp
 	lastValues   map[history.Key][]byte // From this worker's batches, so that some comparisons succeed.
 	callCount    int

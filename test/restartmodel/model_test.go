@@ -42,6 +42,8 @@ type model struct {
 	removedRule rule
 	// hasOldMemberships lets an old disk precede the large membership. Such a voter counts only after its whole comparison.
 	hasOldMemberships bool
+	// repeatsQueries lets later responses lower a second-hand floor. A model with a loss always does.
+	repeatsQueries bool
 }
 
 // step describes a transition for a trace.
@@ -59,14 +61,26 @@ func (m model) isMajority(mask voterMask) bool { return mask.countVoters() > m.v
 
 func (m model) visitSuccessors(s groupState, visit visitFunc) {
 	for index := range m.voterCount {
-		if s.voters[index].hasAnyFlag(isSuspended) {
+		v := &s.voters[index]
+		if v.hasAnyFlag(isLost) {
+			m.visitFences(s, index, visit)
+			continue
+		}
+		if v.hasAnyFlag(isSuspended | hasRestarted) {
 			m.visitResponses(s, index, visit)
-		} else {
+		}
+		if v.hasAnyFlag(hasRestarted) {
+			m.visitSkips(s, index, visit)
+			m.visitMembershipQuery(s, index, visit)
+		}
+		if !v.hasAnyFlag(isSuspended) {
 			m.visitAppend(s, index, visit)
 			m.visitVote(s, index, visit)
 			m.visitLateResponses(s, index, visit)
 		}
 		if s.remaining.countRestarts() > 0 {
+			m.visitLoss(s, index, visit)
+			m.visitReturn(s, index, visit)
 			m.visitCrash(s, index, visit)
 			m.visitStop(s, index, visit)
 			m.visitRollback(s, index, visit)
@@ -78,10 +92,10 @@ func (m model) visitSuccessors(s groupState, visit visitFunc) {
 // visitAppend lets the voter sync the entry and acknowledge it. An append may arrive after its leader has stopped.
 func (m model) visitAppend(s groupState, index int, visit visitFunc) {
 	v := &s.voters[index]
-	if v.hasAnyFlag(hasEntry|hasLaterTerm) || s.isLinkFenced(leaderIndex, index) || index == leaderIndex && s.hasLeaderStopped {
+	if v.hasAnyFlag(hasEntry|hasLaterTerm|hasReturned) || s.isLinkFenced(leaderIndex, index) || index == leaderIndex && s.hasLeaderStopped {
 		return
 	}
-	v.flags = v.flags&^(hasOldMembership|hasReportedVoters) | hasEntry
+	v.flags = v.flags&^(hasOldMembership|hasReportedVoters|hasUnresolvedLoss) | hasEntry
 	if v.pendingMask&^v.awaitedMask != 0 { // The record that drops the holders from the pending voters has the new position.
 		v.flags, v.pendingMask = v.flags|isEntryPinned, v.pendingMask&v.awaitedMask
 	}
@@ -100,9 +114,15 @@ func (m model) visitVote(s groupState, index int, visit visitFunc) {
 		return
 	}
 	candidateMask := s.selectVoters(isCandidate)
+	if m.mustQueryCandidate(v, candidateMask) {
+		return
+	}
 	for candidate := range m.voterCount {
 		if candidateMask.hasVoter(candidate) && s.isLinkFenced(candidate, index) {
-			return
+			if !m.keepsComparisons() {
+				return
+			}
+			s.liftFences(candidate, index)
 		}
 	}
 	if candidateMask == 0 {
@@ -126,7 +146,7 @@ func (m model) visitFences(s groupState, target int, visit visitFunc) {
 	for owner := range m.voterCount {
 		// A restarted owner has forgotten the target's position until the target responds.
 		lacksPosition := s.voters[owner].awaitedMask.hasVoter(target)
-		if owner == target || s.voters[owner].fenceMask.hasVoter(target) || lacksPosition && m.hasRule(ruleFencePosition) {
+		if owner == target || s.voters[owner].hasAnyFlag(isLost) || s.voters[owner].fenceMask.hasVoter(target) || lacksPosition && m.hasRule(ruleFencePosition) {
 			continue
 		}
 		next := s
@@ -179,6 +199,9 @@ func endProcess(s *groupState, index int) {
 	}
 	if !v.hasAnyFlag(hasSyncedTerm) {
 		v.flags &^= hasLaterTerm
+	}
+	for other := range s.voters {
+		s.voters[other].restartedMask |= s.voters[other].indirectMask & newMask(index)
 	}
 }
 
@@ -238,7 +261,7 @@ func (m model) visitRollback(s groupState, index int, visit visitFunc) {
 // visitStarts selects the required voters, as fencer.loadRecord does.
 func (m model) visitStarts(s groupState, index int, hasStopRecord bool, name string, visit visitFunc) {
 	v := &s.voters[index]
-	v.flags &^= collectsPromises | hasFloor | hasOptionalFloor | hasIndirectFloor | hasReportedVoters
+	v.flags &^= collectsPromises | hasFloor | hasOptionalFloor | hasIndirectFloor | hasReportedVoters | hasPromises
 	v.requiredMask, v.respondedMask, v.provisionalMask, v.doubtMask = 0, 0, 0, 0
 	floorMask := voterMask(0)
 	for peer := range m.voterCount {
@@ -256,9 +279,14 @@ func (m model) visitStarts(s groupState, index int, hasStopRecord bool, name str
 		}
 	}
 	v.flags, v.awaitedMask, v.pendingMask = v.flags|isSuspended, v.requiredMask, v.requiredMask|floorMask
+	if m.keepsComparisons() {
+		v.flags, v.selfMask, v.floorMask = v.flags|hasRestarted, newMask(index), floorMask
+		v.promiserMask, v.indirectMask, v.restartedMask = 0, 0, 0
+		m.skipVotersAtStart(&s, index)
+	}
 	m.updateSuspension(v)
 	visit(s, step{name: name, voterIndex: int8(index)})
-	if v.flags&(isSuspended|hasOldMembership) == isSuspended && m.voterCount > 3 { // Two of three voters are a majority, so the voter needs both responses.
+	if v.flags&(isSuspended|hasOldMembership) == isSuspended && v.awaitedMask != 0 && m.voterCount > 3 { // Two of three voters are a majority, so the voter needs both responses.
 		if v.flags |= collectsPromises; m.hasRule(ruleTermSkip) {
 			v.flags |= hasLaterTerm
 		}
@@ -271,21 +299,27 @@ func (m model) visitResponses(s groupState, index int, visit visitFunc) {
 	for peer := range m.voterCount {
 		next := s
 		v, p := &next.voters[index], &next.voters[peer]
-		if peer == index || (v.respondedMask &^ v.provisionalMask).hasVoter(peer) {
+		if peer == index || p.hasAnyFlag(isLost) || (v.respondedMask&^v.provisionalMask&^v.indirectMask | v.skippedMask).hasVoter(peer) {
 			continue
 		}
 		if v.hasAnyFlag(collectsPromises) && m.hasRule(rulePromise) && m.hasRule(ruleTermSkip) {
-			if s.isLinkFenced(index, peer) && m.hasRule(rulePromiseFence) {
+			if s.isLinkFenced(index, peer) && m.keepsComparisons() {
+				next.liftFences(index, peer)
+			} else if s.isLinkFenced(index, peer) && m.hasRule(rulePromiseFence) {
 				continue
 			}
 			if p.flags |= hasLaterTerm; m.hasRule(rulePromiseSync) {
 				p.flags |= hasSyncedTerm
 			}
-			if !s.isLinkFenced(index, peer) {
+			if !next.isLinkFenced(index, peer) {
 				p.promisedMask |= newMask(index)
+			}
+			if m.keepsComparisons() {
+				v.promiserMask |= newMask(peer)
 			}
 		}
 		m.applyResponse(&next, index, peer)
+		m.resolveLoss(v)
 		m.updateSuspension(v)
 		visit(next, step{"response", int8(index), newMask(peer)})
 	}
@@ -303,11 +337,20 @@ func (m model) applyResponse(s *groupState, index, peer int) {
 		v.flags |= hasReportedVoters
 	}
 	awaitsVoter := isProvisional && p.awaitedMask != 0
-	isProvisional = isProvisional || isLarge && isDescribed && p.hasAnyFlag(hasIndirectFloor) && m.hasRule(ruleOmittedFloor)
+	isProvisional = isProvisional || isLarge && isDescribed && p.flags&(hasIndirectFloor|hasFloor) == hasIndirectFloor && m.hasRule(ruleOmittedFloor)
+	hasFloorInEnd := s.holdsEntry(peer) || p.hasAnyFlag(hasFloor|hasOptionalFloor)
+	if hasFloorInEnd && (v.respondedMask&^v.provisionalMask).hasVoter(peer) || m.keepsIndirectFloor(v, peer, isProvisional) {
+		return // The query was a repeated one.
+	}
+	if m.keepsComparisons() {
+		v.indirectMask &^= peerMask
+		defer v.updateFloorFlags()
+	}
 	mayBeProvisional := isProvisional || p.hasAnyFlag(hasOldMembership) && p.awaitedMask != 0 && m.hasRule(ruleForgottenRound)
 	if mayBeProvisional && v.awaitedMask.hasVoter(peer) && !v.hasAnyFlag(collectsPromises) && m.hasRule(ruleSecondRound) {
-		outdatedMask := v.respondedMask & v.requiredMask
-		v.doubtMask, v.pendingMask, v.respondedMask, v.provisionalMask = v.doubtMask|outdatedMask, v.pendingMask|outdatedMask, 0, 0
+		outdatedMask := v.respondedMask & v.requiredMask &^ v.promiserMask
+		v.doubtMask, v.pendingMask = v.doubtMask|outdatedMask, v.pendingMask|outdatedMask
+		v.respondedMask, v.provisionalMask = v.respondedMask&v.promiserMask, v.provisionalMask&v.promiserMask
 	}
 	v.respondedMask, v.awaitedMask, v.provisionalMask = v.respondedMask|peerMask, v.awaitedMask&^peerMask, v.provisionalMask&^peerMask
 	reportsTerm := !p.hasAnyFlag(hasOldMembership) || isDescribed && m.hasRule(ruleForgottenTerm)
@@ -320,10 +363,12 @@ func (m model) applyResponse(s *groupState, index, peer int) {
 	switch {
 	case s.holdsEntry(peer) && (isRequired || isLarge && m.hasRule(ruleLastingFloor)):
 		v.flags, v.pendingMask = v.flags|hasFloor, v.pendingMask|peerMask
+		m.addFloorSource(v, &v.floorMask, peerMask)
 	case s.holdsEntry(peer):
 		v.flags |= hasOptionalFloor
 	case isLarge && isDescribed && p.hasAnyFlag(hasFloor|hasOptionalFloor) && m.hasRule(ruleIndirectFloor):
 		v.flags |= hasIndirectFloor
+		m.addFloorSource(v, &v.indirectMask, peerMask)
 	default:
 		isPending = false
 	}
@@ -361,9 +406,19 @@ func (m model) updateSuspension(v *voterState) {
 	unknownMask := m.getFullMask() &^ v.respondedMask
 	suspectCount := min(v.provisionalMask.countVoters(), max((m.voterCount-1)/2-1, 0))
 	hasUnknownMajority := unknownMask.countVoters()+suspectCount > m.voterCount/2
-	lacksPromises := v.awaitedMask != 0 && !v.hasAnyFlag(collectsPromises)
+	if m.keepsComparisons() && v.awaitedMask == 0 {
+		v.flags &^= collectsPromises
+	}
+	lacksPromises := v.awaitedMask != 0 && !v.hasAnyFlag(collectsPromises|hasPromises)
 	needsEveryResponse := hasUnknownMajority || v.hasAnyFlag(hasOldMembership)
 	if m.hasRule(ruleSuspension) && (lacksPromises || needsEveryResponse && v.awaitedMask|v.doubtMask != 0) {
+		v.flags |= isSuspended
+		return
+	}
+	if m.keepsComparisons() {
+		if v.flags &^= isSuspended | collectsPromises; v.awaitedMask != 0 {
+			v.flags |= hasPromises
+		}
 		return
 	}
 	v.flags &^= isSuspended | collectsPromises
@@ -398,7 +453,10 @@ func (m model) dropUnusedState(s *groupState) {
 		s.clearFlags(isAcknowledged)
 	}
 	if s.remaining.rollbackCount == 0 {
-		s.clearFlags(isEntryPinned | isTermPinned | hasHadOldDisk)
+		s.clearFlags(isEntryPinned | isTermPinned)
+	}
+	if s.remaining.rollbackCount == 0 && s.remaining.lossCount == 0 {
+		s.clearFlags(hasHadOldDisk)
 	}
 	if !canRestart {
 		s.clearFlags(hasSyncedTerm)
@@ -420,8 +478,9 @@ func (m model) dropUnusedState(s *groupState) {
 		}
 		if v.hasAnyFlag(hasEntry) {
 			v.flags &^= hasFloor | hasOptionalFloor | hasIndirectFloor
+			v.floorMask, v.indirectMask, v.restartedMask = 0, 0, 0
 		}
-		if v.hasAnyFlag(isSuspended | hasOptionalFloor) {
+		if v.hasAnyFlag(isSuspended | hasOptionalFloor | hasRestarted) {
 			continue
 		}
 		if v.requiredMask, v.doubtMask = 0, 0; !canRestart {
@@ -441,8 +500,8 @@ func (m model) mayViolate(s *groupState) bool {
 	if !s.isCommitted && (s.voters[leaderIndex].hasAnyFlag(hasLaterTerm) || m.voterCount-rejecterMask.countVoters()+restartCount <= m.voterCount/2) {
 		return false
 	}
-	rejecterFlags := hasEntry
-	if m.hasRule(ruleVoteFloor) {
+	rejecterFlags := hasEntry | isLost
+	if m.hasRule(ruleVoteFloor) && !m.keepsComparisons() {
 		rejecterFlags |= hasFloor | hasIndirectFloor
 	}
 	if rejecterMask = s.selectVoters(rejecterFlags); !s.hasLeaderStopped {

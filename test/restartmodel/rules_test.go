@@ -18,6 +18,10 @@ var (
 	fenceLeader      = scheduledFault{fault: faultCounts{fenceCount: 1}, isOnLeader: true}
 	fenceFollower    = scheduledFault{fault: faultCounts{fenceCount: 1}}
 	isolateFollower  = scheduledFault{fault: faultCounts{fenceCount: 1}, hasSeveralOwners: true}
+	stopFollower     = scheduledFault{fault: faultCounts{stopCount: 1}}
+	loseLeader       = scheduledFault{fault: faultCounts{lossCount: 1}, isOnLeader: true}
+	loseFollower     = scheduledFault{fault: faultCounts{lossCount: 1}}
+	returnFollower   = scheduledFault{fault: faultCounts{returnCount: 1}}
 )
 
 func newScheduledModel(voterCount int, schedule ...scheduledFault) model {
@@ -59,8 +63,8 @@ func requireSafeModels(t *testing.T, models ...model) {
 	t.Helper()
 	for _, m := range models {
 		f := m.faults
-		t.Run(fmt.Sprintf("voters=%d,crashes=%d,stops=%d,rollbacks=%d,fences=%d,old_memberships=%t",
-			m.voterCount, f.crashCount, f.stopCount, f.rollbackCount, f.fenceCount, m.hasOldMemberships), func(t *testing.T) {
+		t.Run(fmt.Sprintf("voters=%d,crashes=%d,stops=%d,rollbacks=%d,fences=%d,losses=%d,old_memberships=%t,repeats=%t",
+			m.voterCount, f.crashCount, f.stopCount, f.rollbackCount, f.fenceCount, f.lossCount, m.hasOldMemberships, m.keepsComparisons()), func(t *testing.T) {
 			t.Parallel()
 			if result := requireNoViolation(t, m); !result.canCommit || !result.canElect {
 				t.Fatalf("can_commit=%t can_elect=%t after the last restart: expected both", result.canCommit, result.canElect)
@@ -97,20 +101,51 @@ func TestEachRuleForTwoRestartsAmongFiveVotersIsNecessary(t *testing.T) {
 	})
 }
 
+// newOldMembershipModel has five voters, whose old disks may precede that membership.
+func newOldMembershipModel(schedule ...scheduledFault) model {
+	m := newScheduledModel(5, schedule...)
+	m.hasOldMemberships = true
+	return m
+}
+
+func TestEachRuleForLostVotersIsNecessary(t *testing.T) {
+	testtier.RequireIntegration(t)
+	requireNecessaryRules(t, map[rule]model{
+		ruleLostIsUnknown:     newScheduledModel(5, loseFollower, rollBackFollower),
+		ruleSubstitutes:       newScheduledModel(5, fenceFollower, loseLeader, rollBackFollower),
+		ruleFloorSubstitutes:  newScheduledModel(5, fenceFollower, rollBackFollower, loseLeader),
+		ruleLossRound:         newScheduledModel(5, rollBackFollower, loseLeader),
+		ruleCandidateQuery:    newOldMembershipModel(isolateFollower, loseLeader, rollBackFollower),
+		ruleReturnedCandidate: newOldMembershipModel(isolateFollower, returnFollower, loseLeader, rollBackFollower),
+		ruleNamedVoters:       newOldMembershipModel(isolateFollower, rollBackFollower, loseLeader),
+		ruleLossRecord:        newOldMembershipModel(isolateFollower, loseLeader, rollBackFollower, stopFollower),
+	})
+}
+
+// Two restarted voters pass each other the floor of an uncommitted entry, whose only holder is then lost.
+func TestRuleForWithdrawnFloorsIsNecessary(t *testing.T) {
+	testtier.RequireIntegration(t)
+	m := newScheduledModel(5, crashFollower, crashFollower, loseLeader)
+	if trace := m.findStuckState(); trace != nil {
+		t.Fatalf("the rules keep a voter from voting for ever:%s", formatTrace(trace))
+	}
+	m.removedRule = ruleWithdrawnFloor
+	trace := m.findStuckState()
+	if trace == nil {
+		t.Fatalf("the model without rule=%s has no stuck state: expected one", m.removedRule)
+	}
+	t.Logf("without the rule:%s", formatTrace(trace))
+}
+
 func TestEachRuleForOldMembershipsIsNecessary(t *testing.T) {
 	testtier.RequireIntegration(t)
-	newModel := func(schedule ...scheduledFault) model {
-		m := newScheduledModel(5, schedule...)
-		m.hasOldMemberships = true
-		return m
-	}
 	requireNecessaryRules(t, map[rule]model{
-		ruleForgottenRound:  newModel(rollBackFollower, rollBackLeader),
-		ruleForgottenTerm:   newModel(rollBackFollower, rollBackFollower),
-		ruleForgottenGroup:  newModel(fenceFollower, rollBackLeader, rollBackFollower),
-		ruleAwaitingPeer:    newModel(fenceFollower, rollBackLeader, rollBackFollower),
-		ruleFenceMembership: newModel(fenceFollower, fenceLeader, fenceLeader, fenceLeader, rollBackLeader, rollBackFollower),
-		ruleCandidateSize:   newModel(fenceFollower, rollBackLeader, rollBackFollower),
+		ruleForgottenRound:  newOldMembershipModel(rollBackFollower, rollBackLeader),
+		ruleForgottenTerm:   newOldMembershipModel(rollBackFollower, rollBackFollower),
+		ruleForgottenGroup:  newOldMembershipModel(fenceFollower, rollBackLeader, rollBackFollower),
+		ruleAwaitingPeer:    newOldMembershipModel(fenceFollower, rollBackLeader, rollBackFollower),
+		ruleFenceMembership: newOldMembershipModel(fenceFollower, fenceLeader, fenceLeader, fenceLeader, rollBackLeader, rollBackFollower),
+		ruleCandidateSize:   newOldMembershipModel(fenceFollower, rollBackLeader, rollBackFollower),
 	})
 }
 
@@ -128,6 +163,7 @@ func TestRulesLoseNoCommitInMediumModels(t *testing.T) {
 	requireSafeModels(t,
 		model{voterCount: 3, faults: faultCounts{crashCount: 1, stopCount: 1, rollbackCount: 2, fenceCount: 2}},
 		model{voterCount: 5, faults: faultCounts{rollbackCount: 2}},
+		model{voterCount: 5, faults: faultCounts{rollbackCount: 1, lossCount: 1}, hasOldMemberships: true},
 	)
 }
 
@@ -136,6 +172,14 @@ func TestRuleForOmittedFloorsIsNecessary(t *testing.T) {
 		t.Skip("needs -exhaustive")
 	}
 	requireNecessaryRules(t, map[rule]model{ruleOmittedFloor: newScheduledModel(5, fenceFollower, rollBackLeader, rollBackFollower, crashLeader)})
+}
+
+func TestRuleForVoidResponsesIsNecessary(t *testing.T) {
+	if !*isExhaustive {
+		t.Skip("needs -exhaustive")
+	}
+	rollBackHolder := scheduledFault{fault: faultCounts{rollbackCount: 1}, followsCommit: true}
+	requireNecessaryRules(t, map[rule]model{ruleVoidResponse: newScheduledModel(5, fenceFollower, rollBackHolder, rollBackFollower, loseFollower)})
 }
 
 func TestRulesLoseNoCommitInLargeModels(t *testing.T) {
@@ -149,5 +193,7 @@ func TestRulesLoseNoCommitInLargeModels(t *testing.T) {
 		model{voterCount: 6, faults: faultCounts{rollbackCount: 2}},
 		model{voterCount: 5, faults: faultCounts{rollbackCount: 2, fenceCount: 1}, hasOldMemberships: true},
 		model{voterCount: 6, faults: faultCounts{rollbackCount: 2}, hasOldMemberships: true},
+		model{voterCount: 5, faults: faultCounts{rollbackCount: 1, fenceCount: 1, lossCount: 1}, hasOldMemberships: true},
+		model{voterCount: 5, faults: faultCounts{rollbackCount: 2}, repeatsQueries: true},
 	)
 }

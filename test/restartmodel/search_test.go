@@ -19,14 +19,19 @@ type scheduledFault struct {
 	fault            faultCounts // One count is 1.
 	isOnLeader       bool
 	hasSeveralOwners bool // The fault is a fence by all other followers, instead of one voter.
+	followsCommit    bool // The entry is committed, and no voter has voted or holds it without need. That bounds the largest models.
 }
 
-// isScheduled reports whether the schedule permits transition, which changes the remaining faults from before to after.
-func (m model) isScheduled(before, after faultCounts, transition step) bool {
+// isScheduled reports whether the schedule permits transition, which changes the remaining faults from those of current to after.
+func (m model) isScheduled(current *groupState, after faultCounts, transition step) bool {
+	before := current.remaining
 	if m.schedule == nil || before == after {
 		return true
 	}
 	next := m.schedule[len(m.schedule)-before.countRestarts()-int(before.fenceCount)]
+	if next.followsCommit && (!current.isCommitted || current.selectVoters(hasLaterTerm) != 0 || current.selectVoters(hasEntry).countVoters() > m.voterCount/2+1) {
+		return false
+	}
 	return after.addCounts(next.fault) == before && next.isOnLeader == (transition.voterIndex == leaderIndex) &&
 		next.hasSeveralOwners == (transition.peerMask.countVoters() > 1)
 }
@@ -48,7 +53,7 @@ func (m model) searchStates() (result searchResult) {
 			break
 		}
 		m.visitSuccessors(current, func(next groupState, transition step) {
-			if !m.isScheduled(current.remaining, next.remaining, transition) {
+			if !m.isScheduled(&current, next.remaining, transition) {
 				return
 			}
 			if current.remaining.countRestarts() == 0 {

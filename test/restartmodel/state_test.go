@@ -19,7 +19,7 @@ func (m voterMask) hasVoter(index int) bool { return m&newMask(index) != 0 }
 func (m voterMask) countVoters() int        { return bits.OnesCount8(uint8(m)) }
 
 // voterFlags is the part of a voter's state that names no other voter.
-type voterFlags uint16
+type voterFlags uint32
 
 const (
 	hasEntry       voterFlags = 1 << iota // The disk has the entry.
@@ -38,6 +38,11 @@ const (
 	hasIndirectFloor  // A voter has reported its own floor.
 	hasOldMembership  // The disk precedes the split or the membership change that made the voter part of a large group.
 	hasReportedVoters // A response or a fence has named the large membership to such a voter.
+	hasRestarted      // Only a model that keeps its comparisons sets it, and the later flags.
+	hasPromises       // The voter has had enough promises, and needs no further ones.
+	isLost
+	hasReturned       // The voter was declared lost, and runs again.
+	hasUnresolvedLoss // A required voter is lost, and no response has named the large membership.
 )
 
 type voterState struct {
@@ -51,6 +56,14 @@ type voterState struct {
 	promisedMask    voterMask // The voters that have received this voter's promise.
 	fenceMask       voterMask // The voters that this voter has fenced.
 	fenceEndMask    voterMask // The voters whose fence lists the entry.
+
+	// Only a model that keeps its comparisons uses the remaining masks.
+	selfMask      voterMask
+	skippedMask   voterMask // The voters that count as lost.
+	promiserMask  voterMask // The voters whose response came with a promise.
+	floorMask     voterMask // The sources of hasFloor.
+	indirectMask  voterMask // The sources of hasIndirectFloor.
+	restartedMask voterMask // Those of indirectMask that have restarted since.
 }
 
 func (v *voterState) hasAnyFlag(flags voterFlags) bool { return v.flags&flags != 0 }
@@ -59,21 +72,26 @@ func (v *voterState) knowsVoters() bool {
 	return !v.hasAnyFlag(hasOldMembership) || v.hasAnyFlag(hasReportedVoters)
 }
 
-func (v *voterState) listMasks() [9]*voterMask {
+func (v *voterState) listMasks() [15]*voterMask {
 	return [...]*voterMask{
 		&v.awaitedMask, &v.requiredMask, &v.respondedMask, &v.provisionalMask, &v.doubtMask,
 		&v.pendingMask, &v.promisedMask, &v.fenceMask, &v.fenceEndMask,
+		&v.selfMask, &v.skippedMask, &v.promiserMask, &v.floorMask, &v.indirectMask, &v.restartedMask,
 	}
 }
 
 // faultCounts bounds the steps of each kind.
-type faultCounts struct{ crashCount, stopCount, rollbackCount, fenceCount uint8 }
+type faultCounts struct{ crashCount, stopCount, rollbackCount, fenceCount, lossCount, returnCount uint8 }
 
-func (c faultCounts) countRestarts() int { return int(c.crashCount + c.stopCount + c.rollbackCount) }
+// countRestarts includes the losses, which end a process too.
+func (c faultCounts) countRestarts() int {
+	return int(c.crashCount + c.stopCount + c.rollbackCount + c.lossCount + c.returnCount)
+}
 
 func (c faultCounts) addCounts(other faultCounts) faultCounts {
 	return faultCounts{
 		c.crashCount + other.crashCount, c.stopCount + other.stopCount, c.rollbackCount + other.rollbackCount, c.fenceCount + other.fenceCount,
+		c.lossCount + other.lossCount, c.returnCount + other.returnCount,
 	}
 }
 
@@ -108,6 +126,13 @@ func (s *groupState) isLinkFenced(first, second int) bool {
 	return s.voters[first].fenceMask.hasVoter(second) || s.voters[second].fenceMask.hasVoter(first)
 }
 
+func (s *groupState) liftFences(first, second int) {
+	for owner, target := range map[int]int{first: second, second: first} {
+		s.voters[owner].fenceMask &^= newMask(target)
+		s.voters[owner].fenceEndMask &^= newMask(target)
+	}
+}
+
 // isFenced reports whether another voter has fenced the voter.
 func (s *groupState) isFenced(index int) bool {
 	return slices.ContainsFunc(s.voters[:], func(v voterState) bool { return v.fenceMask.hasVoter(index) })
@@ -118,10 +143,11 @@ func (s *groupState) sortFollowers(voterCount int) groupState {
 	order, sortKeys := [maxVoterCount]int{0, 1, 2, 3, 4, 5}, [maxVoterCount]uint64{}
 	for index := range voterCount {
 		v := &s.voters[index]
-		sortKeys[index] += uint64(v.flags) << 48
+		sortKeys[index] += uint64(v.flags) << 43
+		masks := v.listMasks()
 		for _, other := range order[:voterCount] {
 			weight := uint64(v.flags)*7919 + 1
-			for _, mask := range v.listMasks() {
+			for _, mask := range masks {
 				if weight = weight * 31 % 1_000_003; mask.hasVoter(other) {
 					sortKeys[index] += weight << 24
 					sortKeys[other] += weight

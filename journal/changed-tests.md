@@ -168,4 +168,4 @@ A model-run review that wrote none of these changes compared each test with its 
 | `TestRotationOfTheAuthorityFailsNoCall`, `TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed`, the payment recipe tests | Stricter. The recipe's ledger check reads only the listed wallets, where it scanned all, but it asserted only on those before too. |
 | `TestFaultsAtThePeakDelayNoCall`, `TestRollingRestartAtThePeakDelaysNoCall` | **Weaker** in their load, 80% of the peak instead of 100%. An error fails them, but a delay is an expected failure. |
 | `TestFaultsAtThePeakDelayNoCall` at 100% of the peak | `TestFaultsAtFullCapacityDelayNoCall` | Unchanged apart from its name, so the tests at 80% are additions. |
-| `TestMisdirectedRequestsAreAnsweredWithRoutes` | The same, without leader transfers | The leader changed after the split in 5 of 3,600 runs. With transfers blocked, none of 9,600 failed. The assertions are the same. |
+| `TestMisdirectedRequestsAreAnsweredWithRoutes` | The same, without leader transfers | The leader changed after the split in 5 of 3,600 runs. With transfers blocked, none of 9,600 failed. The assertions are the same. A model-run review that did not write that change found it **weaker**: the earlier split had also moved the second range's leader, in 30 of 30 runs. A store that omits the routes of ranges that it only follows passed 10 of 10 runs. The test now moves that leader itself, and fails 10 of 10 runs with that bug. |

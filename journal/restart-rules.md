@@ -29,7 +29,7 @@ Each test failed in 10 of 10 runs with its rule removed.
 Joint memberships apply each rule to both halves. A voter uses the newest membership that any response names. A group that a split creates after
 the restart asks for its own promises, since the disk may have lost it, unless the split is from the skipped terms. Attestations for reads and timestamps pass the same check as appends. One by a
 former process needs no rule: it was true when it was made. Relayed responses count as responses, but never as promises. An old disk that has
-[forgotten that its group is large](bugs/old-disk-forgets-that-its-group-is-large.md) needs eight more rules, and a [lost voter](bugs/lost-voter-counts-as-known.md) seven.
+[forgotten that its group is large](bugs/old-disk-forgets-that-its-group-is-large.md) needs eight more rules, and a [lost voter](bugs/lost-voter-counts-as-known.md) ten. One more keeps an old disk from [following a deposed leader](bugs/old-disk-follows-a-deposed-leader.md).
 
 ## Options
 
@@ -73,7 +73,7 @@ as a range of three does. A store that had failed earlier is fenced, and causes 
 
 ## The model
 
-`test/restartmodel` searches every interleaving of one entry, one rival election, crashes, graceful stops, old disks and fences. An old disk may precede the change that made its group large. Each of its 24 rules has a
+`test/restartmodel` searches every interleaving of one entry, one rival election, crashes, graceful stops, old disks and fences. An old disk may precede the change that made its group large. Each of its first 24 rules has a
 schedule of faults that loses a commit without the rule, and none with it. It is a separate description, so only the tests above tie it to the code.
 Symmetry and the pruning of states that can reach no violation took four voters with two restarts and a fence from 924,000 states to 33,000.
 
@@ -92,8 +92,24 @@ Symmetry and the pruning of states that can reach no violation took four voters 
 
 Five voters with two old disks and any further crash did not finish in 200 s. The three orders with two old followers and a crash of the
 leader did, with 1.6 to 2.6 million states each and no violation. Adding a fence to one of them showed the need for the rule on second-hand floors.
-With that rule, four such orders pass, with up to 3.3 million states. One of two orders with a follower's crash did not finish in 9 minutes. No schedule that was searched needs the rule that the promise of an old membership does not count. The model omits concurrent membership changes, two candidates in one term, the lifting of
-fences and the lowering of floors.
+With that rule, four such orders pass, with up to 3.3 million states. One of two orders with a follower's crash did not finish in 9 minutes. No schedule that was searched needs the rule that the promise of an old membership does not count. The model omits concurrent membership changes and two candidates in one term.
+
+### Lost voters, lowered floors and stop records
+
+A model with a lost voter keeps each comparison to its end, since a loss can suspend a voter again. It also repeats queries, lowers floors and lifts fences.
+
+| Rules | Without each |
+| --- | --- |
+| Nine rules for lost voters | A commit is lost. The traces for the three that the second reading found match their tests. The rule on void responses needs `-exhaustive` and 1.8 million states. |
+| A floor that the same process withdraws | No commit is lost, but a state is reachable from which two voters can never vote. |
+| `writer_nonce`, in a model of one store's fence record | A valid stop record is rejected. |
+| Its comparison, its absence in the first update of a start, and the versions of a meta epoch | An outdated stop record is accepted. |
+
+With all rules, five voters with an old disk, a loss and a fence lost no commit, with or without old memberships (466,341 and 256,776 states), and neither did two old disks with
+lowered floors (665,264). Those runs preceded the lifting of a fence for a promise. An old disk, a loss and a graceful stop in any order did not finish in 50 s; one order
+with a fence did. The model has no lagging holder with an old membership, so only a test covers the round for a group that is named later.
+
+The model had made a response provisional beside any second-hand floor, which the code does only if that floor exceeds the reported end. It now follows the code.
 
 `TestRandomRollbacks` runs the code itself through random starts, fences and partitions after a minority has lost a commit. 300 seeds passed with each of 3, 4,
 5 and 6 voters. Without provisional responses, 20 of 50 seeds failed with five voters, and 3 with six.

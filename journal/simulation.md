@@ -131,3 +131,22 @@ While the fixes for lost commits were landing, 1,581 of 1,584 runs of consecutiv
 
 At `c68412c` or just before it, each of the 8 default seeds passed 100 of 100 runs. At `52465ad`, 1,458 further seeds from 1620 and from 3000 on
 all passed, at 6.6 CPU seconds each.
+
+## Reverts, relocations and blind writes
+No seed had run any of the three.
+
+- **A revert** records each transaction before its commit, through a hook, and each value that it reports as a read. The checker adds two rules: no written key has a
+  commit between the window and that transaction, and a finished revert reports every key that the window has changed.
+- **A relocation** needs 64 MiB of entries that a replica cannot apply, and a seed writes a few MiB. A switch therefore relocates the oldest entries of every log four
+  times a second, which also mixes relocations with appends, truncations and power losses.
+- **Blind writers** come in bursts of 72 commits on a hot key and its neighbours, beside a reader. Half are transactions, which then commit in one phase, and half batches.
+
+| Planted bug | Failed seeds |
+| --- | --- |
+| A revert does not read the changes after its window | 6 of 24 |
+| A revert that divides its span skips the middle key | 5 of 24 |
+| The replay of a relocation reverses its entries | 13 of the 13 with relocations |
+| A relocation does not wait for its sync | None of those 13. The release of a segment follows the copy in the log, so a crash loses nothing. Only a read of the unwritten copy could fail. |
+| A continuous blind transaction reports an unknown outcome as an abort | 4 of 24, through the history checker |
+| A round of several batches does not lock its queued key | 10 of 24, first through the earlier check of bursts |
+| A round does not mark its later primaries during the fetch | 1 of 24, also through that check |

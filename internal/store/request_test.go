@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -74,12 +75,14 @@ func TestBadRequestsAreRefusedWithoutEffect(t *testing.T) {
 func TestMisdirectedRequestsAreAnsweredWithRoutes(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		// After the split, balancing could make the follower the leader.
-		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
-			return simnet.Action{Drop: frame.Method == transport.MethodTransferLeader}
+		s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodTransferLeader && !frame.IsReply() && from != testcluster.AdminHost}
 		})
 		s.Require(s.SplitRange(s.Context, []byte("m")))
 		leader, ts := s.FindLeader("a"), s.GetTimestamp()
 		follower := scenario.ExcludeNodes(s.ListStores(), leader)[0]
+		// The leader must then also name a range that it only follows.
+		s.Require(retry.WaitUntil(s.Context, func() error { return s.TransferLeader(s.Context, []byte("z"), s.FindNodeID(follower)) }))
 		// A store that does not lead the primary must never answer that the transaction is absent.
 		status := &pb.CheckStatusRequest{PrimaryKey: []byte("a"), StartTs: ts, RollbackIfAbsent: true}
 		err := s.CallNode(s.Context, follower, transport.MethodCheckStatus, status, nil)

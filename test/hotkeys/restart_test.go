@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -44,7 +45,10 @@ func TestRestartOfHotLeadersFailsNoTransfer(t *testing.T) {
 
 func TestStoppingStoreFinishesItsBatches(t *testing.T) {
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		database := cluster.MustNewClient(t)
+		database, err := cluster.NewClient(batch.WithoutFastPath(t.Context()), "client")
+		if err != nil {
+			t.Fatal(err)
+		}
 		var resolutionCount atomic.Int64
 		prewriteStarted := make(chan struct{}, 1)
 		if err := database.SplitRanges(t.Context(), [][]byte{newBalanceKey(2)}); err != nil {
@@ -78,7 +82,7 @@ func TestStoppingStoreFinishesItsBatches(t *testing.T) {
 				}
 			}
 		})
-		_, err := database.ExecuteBatch(t.Context(), client.AddInt64(newBalanceKey(1), -1), client.AddInt64(newBalanceKey(2), 1))
+		_, err = database.ExecuteBatch(t.Context(), client.AddInt64(newBalanceKey(1), -1), client.AddInt64(newBalanceKey(2), 1))
 		stop.Wait()
 		if err != nil || resolutionCount.Load() > 0 {
 			t.Fatalf("error=%v resolution_count=%d: expected a reply to the batch", err, resolutionCount.Load())

@@ -16,6 +16,7 @@ const (
 	// A link's jitter includes that of both ends, so jitterFactor finds a node with twice the jitter of a typical one.
 	jitterFactor    = 1.5
 	minJitterExcess = time.Millisecond
+	maxJitterShift  = 3
 	// maxBaseline exceeds the round trip between any two zones.
 	maxBaseline = 400 * time.Millisecond
 
@@ -30,9 +31,7 @@ const (
 	busyUsageFactor        = 1.25
 	busyRoundTripAllowance = 20 * time.Millisecond
 	busySchedulingFactor   = 4
-	// Load explains any jitter from busyUtilization on. A slow host also raises the usage, so below that it explains jitter only from
-	// jitterUsageFactor times the median usage, and up to busyJitterAllowance.
-	jitterUsageFactor   = 2
+	// Load explains any jitter from busyUtilization on, and up to busyJitterAllowance on another busy node.
 	busyJitterAllowance = 5 * time.Millisecond
 )
 
@@ -100,10 +99,7 @@ func FindOutliers(measurements Measurements) map[kv.NodeID]Outlier {
 		isBusy := isSaturated || node.CPUUsage >= max(minBusyCPUUsage, busyUsageFactor*typicalUsage)
 		var allowance, jitterAllowance time.Duration
 		if isBusy {
-			allowance = busyRoundTripAllowance + busySchedulingFactor*node.SchedulingLatency
-		}
-		if isBusy && node.CPUUsage >= jitterUsageFactor*typicalUsage {
-			jitterAllowance = busyJitterAllowance
+			allowance, jitterAllowance = busyRoundTripAllowance+busySchedulingFactor*node.SchedulingLatency, busyJitterAllowance
 		}
 		// A wait for a CPU also lengthens syncs and round trips, so it is tested first.
 		switch {
@@ -147,9 +143,14 @@ func findRoundTripExcesses(links []Link) map[kv.NodeID]time.Duration {
 		})
 }
 
+// getJitter adds the rise of the usual round trip, up to maxJitterShift times the jitter. A host that takes half of the CPU time
+// delays most round trips, and so raises their median more than their spread.
+func getJitter(link Link) time.Duration {
+	return link.Jitter + min(max(link.RoundTrip-link.Floor-link.Jitter, 0), maxJitterShift*link.Jitter)
+}
+
 // findJitterExcesses tolerates more jitter on a long link, which a distant zone has.
 func findJitterExcesses(links []Link) map[kv.NodeID]time.Duration {
-	getJitter := func(link Link) time.Duration { return link.Jitter }
 	return findExcesses(links, getJitter, func(link Link, typical time.Duration) time.Duration {
 		return time.Duration(jitterFactor*float64(typical)) + max(minJitterExcess, link.Floor/4)
 	})

@@ -53,8 +53,7 @@ func (s State) String() string { return [...]string{"healthy", "slow", "recoveri
 type Verdict struct {
 	State   State
 	Outlier // The latest. It is zero for a healthy node, and for a verdict that was adopted from Node.WasAvoided.
-	// IsPersistent means that the node is slow, and has stayed so without its leaders. Its load is then not the cause. It is false
-	// for CauseJitter, which is common on shared hosts and needs no operator.
+	// IsPersistent means that the node is slow, and has stayed so without its leaders. Its load is then not the cause.
 	IsPersistent bool
 	// LeaderReduction is the fraction of its share of the leaders that the node must not have, from 0 to 1.
 	LeaderReduction float64
@@ -62,6 +61,11 @@ type Verdict struct {
 
 // IsAvoided reports whether other nodes should lead, and be queried, in place of the node.
 func (v Verdict) IsAvoided() bool { return v.LeaderReduction == 1 }
+
+// IsConclusive reports whether the node is slow, and a false verdict is unlikely. An expensive reaction waits for it.
+func (v Verdict) IsConclusive() bool {
+	return v.State == StateSlow && (v.IsPersistent || v.Excess >= severeExcess)
+}
 
 // Tracker derives verdicts from successive measurements. The zero value is ready for use. It is not safe for
 // concurrent use.
@@ -135,11 +139,11 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 // rotate it.
 func findLoadExcess(running []*history, successor *history, now time.Time) (excess time.Duration) {
 	for _, h := range running {
-		isRecent := now.Sub(h.verdictTime) < successionDelay
+		isRecent := now.Sub(h.verdictTime) < successionDelay && !h.isPersistent()
 		if h.outlier.Cause == CauseJitter {
 			isRecent = len(running) <= maxJitterSuccessionCount && now.Sub(h.verdictTime) < jitterSuccessionDelay
 		}
-		if h != successor && isRecent && !h.isPersistent() && h.outlierTime.Before(now) {
+		if h != successor && isRecent && h.outlierTime.Before(now) {
 			excess = max(excess, h.peakExcess)
 		}
 	}
@@ -207,9 +211,7 @@ func (h *history) markSlow(outlier Outlier, now time.Time) {
 
 func (h *history) isAvoided(now time.Time) bool { return h.isSlow || !now.After(h.holdEndTime) }
 
-func (h *history) isPersistent() bool {
-	return h.outlier.Cause != CauseJitter && h.outlierTime.Sub(h.verdictTime) >= persistenceDelay
-}
+func (h *history) isPersistent() bool { return h.outlierTime.Sub(h.verdictTime) >= persistenceDelay }
 
 func (h *history) getVerdict(now time.Time) Verdict {
 	if h.isSlow {

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -63,16 +64,24 @@ func (m *member) createHealthReport() *pb.HealthReport {
 func (m *member) runRoundTripProbes(ctx context.Context) {
 	request := &pb.KeySpan{StartKey: make([]byte, probePaddingSize)} // A store decodes it as Empty.
 	for {
-		// A fixed interval would synchronize with a CPU quota, and find the process running at every probe.
-		dueTime := time.Now().Add(roundTripProbeInterval/2 + rand.N(roundTripProbeInterval))
-		if retry.Sleep(ctx, time.Until(dueTime)) != nil {
-			return
-		}
-		stores := m.selectProbedStores()
+		stores, startTime := m.selectProbedStores(), time.Now()
 		m.memberHealth.setProbedStores(stores)
-		for nodeID, address := range stores {
-			m.server.pool.GetPeer(address, transport.LaneRequest).StartCall(transport.MethodProbeStore, request, &pb.NodeRecord{},
+		// Each probe has a random phase. A fixed one would synchronize with a CPU quota, and a common one would make all stores
+		// observe the same stalls, so that their majority would be no more reliable than one of them.
+		phases := map[kv.NodeID]time.Duration{}
+		for nodeID := range stores {
+			phases[nodeID] = rand.N(roundTripProbeInterval)
+		}
+		for _, nodeID := range slices.SortedFunc(maps.Keys(stores), func(a, b kv.NodeID) int { return cmp.Compare(phases[a], phases[b]) }) {
+			dueTime := startTime.Add(phases[nodeID])
+			if retry.Sleep(ctx, time.Until(dueTime)) != nil {
+				return
+			}
+			m.server.pool.GetPeer(stores[nodeID], transport.LaneRequest).StartCall(transport.MethodProbeStore, request, &pb.NodeRecord{},
 				probeTimeout, func(err error) { m.memberHealth.recordProbe(nodeID, time.Since(dueTime), err) })
+		}
+		if retry.Sleep(ctx, time.Until(startTime.Add(roundTripProbeInterval))) != nil {
+			return
 		}
 	}
 }
@@ -168,7 +177,7 @@ func (m *member) collectMemberMeasurements(ctx context.Context) (measurements he
 // yieldIfSlow transfers the leadership if this member is slow, and another can lead that is not avoided.
 func (l *leader) yieldIfSlow(ctx context.Context) {
 	current, verdicts := l.getState(), l.memberHealth.getVerdicts()
-	if verdicts[l.nodeID].State != health.StateSlow {
+	if !verdicts[l.nodeID].IsConclusive() { // A transfer pauses every timestamp.
 		return
 	}
 	for _, nodeID := range directory.ListNodes(current.Membership.Voters) {

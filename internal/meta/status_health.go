@@ -22,7 +22,7 @@ func (b statusBuilder) addNodeHealth(verdicts map[kv.NodeID]health.Verdict) {
 		status.Health = &pb.NodeHealth{
 			State: verdict.State.String(), Cause: string(verdict.Cause), ExcessLatencyMs: float64(verdict.Excess.Microseconds()) / 1000,
 		}
-		if !verdict.IsPersistent {
+		if !verdict.IsPersistent || verdict.Cause == health.CauseJitter { // Jitter is common on shared hosts, and needs no operator.
 			continue
 		}
 		role := "store"

@@ -9,61 +9,43 @@ import (
 const (
 	// DataBlockSize is the target size of a data block.
 	DataBlockSize = 4 << 10
-	// minCacheSizePerProcessor gives each of Pebble's 4 shards for a processor room for several filters of full tables.
-	minCacheSizePerProcessor = 64 << 20
-	minCacheProcessorCount   = 8
+	// baseCacheSizePerProcessor gives each of Pebble's 4 shards for a processor room for a few filters of full tables.
+	baseCacheSizePerProcessor = 16 << 20
+	minCacheProcessorCount    = 8
+	// The filters and indexes of the ranges that a store leads take about one indexSizeDivisor-th of all its tables.
+	indexSizeDivisor = 128
 	// reservationUnit bounds the blocks that are evicted under one shard's mutex, for which nearly every read waits.
 	reservationUnit = 1 << 20
-	// With cgo, blocks leave a mallocSlackDivisor-th of the cache even to an empty shared cache, because the runtime's
-	// memory limit counts neither them nor the fragmentation of malloc.
-	mallocSlackDivisor = 4
+	// Blocks leave one slackDivisor-th of the cache even to an empty shared cache, for the allocator's fragmentation.
+	slackDivisor = 4
 )
 
-// blockCache is Pebble's cache, with reservations that bound its blocks.
+// blockCache is Pebble's cache, with reservations that bound the number of its blocks.
 //
-// Without cgo an entry is three objects on the Go heap, and a million of them take the collector a CPU-second to mark.
-// A small block that misses is cheap to read again from the kernel's page cache. Filters, indexes and long values are
-// large blocks, so they may still fill the whole cache. See journal/garbage-collector.md.
+// An entry is three objects on the Go heap, and a million of them take the collector a CPU-second to mark, during which
+// every request is slow. A small block that misses is cheap to read again from the kernel's page cache. Filters, indexes
+// and long values are large blocks, so they may take more of the cache. See journal/aged-latency.md.
 type blockCache struct {
 	*pebble.Cache
-	// minSize is the size that the blocks may have whatever their number. With cgo it is the whole cache, because
-	// evictions cost more than entries. See journal/long-run.md.
-	minSize       int64
-	minSharedSize int64
-	memTableSize  int64
+	baseSize      int64        // The size that the blocks of an empty engine may have whatever their number.
 	getSharedSize func() int64 // See Config.GetSharedCacheSize.
 	reservations  []func()     // Each releases one reservationUnit.
 }
 
-func newBlockCache(maxSize, memTableSize int64, getSharedSize func() int64) *blockCache {
-	c := &blockCache{Cache: pebble.NewCache(maxSize), memTableSize: memTableSize, getSharedSize: getSharedSize}
-	if isCacheInGoHeap {
-		c.minSize = minCacheSizePerProcessor * int64(max(runtime.GOMAXPROCS(0), minCacheProcessorCount))
-	} else {
-		c.minSize, c.minSharedSize = maxSize, maxSize/mallocSlackDivisor
-	}
-	return c
+func newBlockCache(maxSize int64, getSharedSize func() int64) *blockCache {
+	baseSize := baseCacheSizePerProcessor * int64(max(runtime.GOMAXPROCS(0), minCacheProcessorCount))
+	return &blockCache{Cache: pebble.NewCache(maxSize), baseSize: baseSize, getSharedSize: getSharedSize}
 }
 
 // limitBlocks evicts the excess blocks, and reserves the part of the cache that blocks may not use until the next call.
-// Until Pebble has two memtables of the full size, which it then reuses, limitBlocks also makes room for the next one.
-// Pebble would otherwise evict as many bytes while every write waits.
+// A memtable that Pebble allocates meanwhile takes its room from the blocks, so that call must follow soon.
 func (c *blockCache) limitBlocks(metrics *pebble.Metrics) {
 	// Pebble keeps an entry for about as many evicted blocks as cached ones, and counts both.
 	const sizePerEntry = DataBlockSize / 2
-	blockSize := max(c.minSize, metrics.BlockCache.Size+c.minSize-metrics.BlockCache.Count*sizePerEntry)
+	minSize := c.baseSize + int64(metrics.Table.Local.LiveSize/indexSizeDivisor)
+	blockSize := minSize + max(metrics.BlockCache.Size-metrics.BlockCache.Count*sizePerEntry, 0)
 	allocatedSize := int64(metrics.MemTable.Size + metrics.MemTable.ZombieSize) // Pebble has reserved it.
-	var freeSize int64
-	if allocatedSize < 2*c.memTableSize {
-		freeSize = min(2*allocatedSize, c.memTableSize) // Each memtable is at most twice as large as the previous one.
-	}
-	reservedSize := max(c.MaxSize()-allocatedSize-blockSize, max(c.getSharedSize(), c.minSharedSize)+freeSize)
-	c.setReservedSize(reservedSize)
-	c.setReservedSize(reservedSize - freeSize)
-}
-
-func (c *blockCache) setReservedSize(size int64) {
-	unitCount := int(size / reservationUnit)
+	unitCount := int(max(c.MaxSize()-allocatedSize-blockSize, c.getSharedSize(), c.MaxSize()/slackDivisor) / reservationUnit)
 	for len(c.reservations) < unitCount {
 		c.reservations = append(c.reservations, c.Reserve(reservationUnit))
 	}

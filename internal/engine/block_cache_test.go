@@ -9,10 +9,10 @@ import (
 )
 
 // readThroughBlockCache reads 64 MiB of values through a cache of that size, and returns the cache.
-func readThroughBlockCache(t *testing.T, minSize, sharedSize int64, valueSize int) *blockCache {
+func readThroughBlockCache(t *testing.T, baseSize, sharedSize int64, valueSize int) *blockCache {
 	const dataSize, memTableSize = 64 << 20, 1 << 20
-	cache := newBlockCache(dataSize, memTableSize, func() int64 { return sharedSize })
-	cache.minSize, cache.minSharedSize = minSize, 0
+	cache := newBlockCache(dataSize, func() int64 { return sharedSize })
+	cache.baseSize = baseSize
 	t.Cleanup(cache.Unref)
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Cache: cache.Cache, DisableWAL: true,
 		MemTableSize: memTableSize, DisableAutomaticCompactions: true, L0StopWritesThreshold: pebbleStallThreshold})
@@ -44,14 +44,37 @@ func readThroughBlockCache(t *testing.T, minSize, sharedSize int64, valueSize in
 }
 
 func TestBlockCacheHoldsFewSmallBlocksButFillsWithLargeOnes(t *testing.T) {
-	const minSize = 8 << 20
-	const maxEntryCount = 2 * minSize / DataBlockSize * 5 / 4
-	if metrics := readThroughBlockCache(t, minSize, 0, DataBlockSize).Metrics(); metrics.Count > maxEntryCount || metrics.Size < minSize/2 {
+	const baseSize = 8 << 20
+	const maxEntryCount = 2 * baseSize / DataBlockSize * 5 / 4
+	if metrics := readThroughBlockCache(t, baseSize, 0, DataBlockSize).Metrics(); metrics.Count > maxEntryCount || metrics.Size < baseSize/2 {
 		t.Errorf("cache has %d entries and %d bytes of small blocks: expected at most %d entries and at least %d bytes",
-			metrics.Count, metrics.Size, maxEntryCount, minSize/2)
+			metrics.Count, metrics.Size, maxEntryCount, baseSize/2)
 	}
-	if metrics := readThroughBlockCache(t, minSize, 0, 64<<10).Metrics(); metrics.Size < 5*minSize {
-		t.Errorf("cache has %d bytes of large blocks: expected at least %d", metrics.Size, 5*minSize)
+	if metrics := readThroughBlockCache(t, baseSize, 0, 64<<10).Metrics(); metrics.Size < 5*baseSize {
+		t.Errorf("cache has %d bytes of large blocks: expected at least %d", metrics.Size, 5*baseSize)
+	}
+}
+
+func TestBlockCacheGrowsWithTheIndexesOfTheTables(t *testing.T) {
+	const maxSize, tableSize = 4 << 30, 100 << 30
+	cache, metrics := newBlockCache(maxSize, func() int64 { return 0 }), new(pebble.Metrics)
+	defer cache.Unref()
+	cache.baseSize, metrics.Table.Local.LiveSize = 128<<20, tableSize
+	cache.limitBlocks(metrics)
+	if size, expectedSize := maxSize-len(cache.reservations)*reservationUnit, 128<<20+800<<20; size != expectedSize {
+		t.Errorf("table_size=%d: blocks may take %d bytes: expected %d", tableSize, size, expectedSize)
+	}
+}
+
+func TestManyTableReadsRequestASampleOfTheMetrics(t *testing.T) {
+	health := newHealthMonitor(t.Context(), newTestConfig())
+	for index, expectsRequest := range []bool{false, false, true, false, true} {
+		health.countTableRead(readSizePerSample/5*2 + 2)
+		if hasRequest := len(health.metricsChanged) > 0; hasRequest != expectsRequest {
+			t.Fatalf("read_index=%d: has_request=%t: expected %t", index, hasRequest, expectsRequest)
+		} else if hasRequest {
+			<-health.metricsChanged
+		}
 	}
 }
 
@@ -59,20 +82,5 @@ func TestBlockCacheLeavesRoomForTheSharedCache(t *testing.T) {
 	const sharedSize, maxSize = 40 << 20, 24 << 20
 	if metrics := readThroughBlockCache(t, 8<<20, sharedSize, 64<<10).Metrics(); metrics.Size > maxSize || metrics.Size < maxSize/2 {
 		t.Errorf("cache has %d bytes of blocks: expected %d to %d", metrics.Size, maxSize/2, maxSize)
-	}
-}
-
-func TestFullBlockCacheMakesRoomForAMemTableUntilPebbleHasASpare(t *testing.T) {
-	const memTableSize = 16 << 20
-	for allocatedSize, expectsRoom := range map[uint64]bool{memTableSize: true, 2 * memTableSize: false} {
-		cache, metrics := readThroughBlockCache(t, 64<<20, 0, 64<<10), new(pebble.Metrics)
-		cache.memTableSize, metrics.MemTable.Size = memTableSize, allocatedSize
-		cache.Reserve(int(allocatedSize))
-		cache.limitBlocks(metrics)
-		initialSize := cache.Size()
-		cache.Reserve(memTableSize)
-		if evictedSize := initialSize - cache.Size(); evictedSize < memTableSize/2 != expectsRoom {
-			t.Errorf("allocated_size=%d: a memtable evicted %d bytes: expected has_room=%t", allocatedSize, evictedSize, expectsRoom)
-		}
 	}
 }

@@ -33,7 +33,8 @@ type Config struct {
 	IsBusy func() bool
 	// GetWorkTime returns the duration of the background work since startTime, for pacing. Nil selects time.Since.
 	GetWorkTime func(startTime time.Time) time.Duration
-	// WasOverloaded, if not nil, reports a present or recent overload. Compactions pause less then.
+	// WasOverloaded, if not nil, reports a present or recent overload. Compactions pause less then,
+	// and reads warm the version cache themselves.
 	WasOverloaded func() bool
 	// IsDiskFull, if not nil, reports that garbage must be collected and compacted whatever that costs.
 	IsDiskFull func() bool
@@ -53,6 +54,12 @@ func (c *Config) SetDefaults() {
 	c.ReserveSize = cmp.Or(c.ReserveSize, defaultReserveSize)
 	if c.GetSharedCacheSize == nil {
 		c.GetSharedCacheSize = func() int64 { return 0 }
+	}
+	if c.GetWorkTime == nil {
+		c.GetWorkTime = time.Since
+	}
+	if c.WasOverloaded == nil {
+		c.WasOverloaded = func() bool { return false }
 	}
 	if c.IsDiskFull == nil {
 		c.IsDiskFull = func() bool { return false }

@@ -54,7 +54,7 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 		config.AdjustOptions(d.Options)
 	}
 	d.Options.AddEventListener(pebble.EventListener{FlushEnd: config.OnFlushEnd})
-	blocks := newBlockCache(d.Options.CacheSize, int64(d.Options.MemTableSize), config.GetSharedCacheSize)
+	blocks := newBlockCache(d.Options.CacheSize, config.GetSharedCacheSize)
 	defer blocks.Unref() // Pebble holds its own reference.
 	d.Options.Cache = blocks.Cache
 	scheduler := newCompactionScheduler()
@@ -76,6 +76,7 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	d.DB = db
 	d.background.Go(func() { scheduler.run(d.lifetime) })
 	d.health.sampleMetrics(db)
+	blocks.limitBlocks(d.GetSampledMetrics()) // Its thousands of steps would each wait for the readers of a cold cache.
 	d.background.Go(func() { d.health.runSampler(db, blocks.limitBlocks) })
 	d.background.Go(d.compactTableChains)
 	return d, nil

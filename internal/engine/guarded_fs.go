@@ -139,6 +139,7 @@ func (g *guardedTable) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	size, err := g.File.ReadAt(buffer, offset)
+	g.health.countTableRead(size)
 	// Pebble marks neither a block past the end of its file nor a bad sector as corruption. A repair verifies both.
 	if size < len(buffer) && errors.Is(err, io.EOF) {
 		g.health.reportFailure(&TableError{g.path, err})

@@ -29,6 +29,8 @@ const (
 	iteratorLifetime = 3 * time.Second
 	// minSlowMemTableSize is the size from which a memtable is slow to allocate.
 	minSlowMemTableSize = 256 << 20
+	// readSizePerSample is the size of the table reads after which the metrics are sampled.
+	readSizePerSample = 64 << 20
 )
 
 // healthMonitor turns Pebble's events into a failure or a backlog. It implements pebble.Logger.
@@ -62,12 +64,11 @@ type healthMonitor struct {
 	yield           flushYield
 	metrics         atomic.Pointer[pebble.Metrics]
 	metricsChanged  chan struct{}
+	readSize        atomic.Int64 // Of all reads of tables.
 }
 
 func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
-	if config.GetWorkTime == nil {
-		config.GetWorkTime = time.Since
-	}
+	config.SetDefaults()
 	return &healthMonitor{
 		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure, isBusy: config.IsBusy,
 		getWorkTime:   config.GetWorkTime,
@@ -150,6 +151,7 @@ func (h *healthMonitor) handleCompactionEnd(info pebble.CompactionInfo) {
 
 func (h *healthMonitor) handleFlushBegin(pebble.FlushInfo) {
 	h.fill.resetSize()
+	syncutil.SendSignal(h.metricsChanged) // A new memtable may have taken the room of the cached blocks.
 	h.flushMutex.Lock()
 	defer h.flushMutex.Unlock()
 	if h.flushingSize = h.stall.admittedSize.Load(); h.flushEnded == nil {
@@ -231,7 +233,6 @@ func (h *healthMonitor) runSampler(db *pebble.DB, onSample func(*pebble.Metrics)
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
-		onSample(h.metrics.Load())
 		select {
 		case <-h.lifetime.Done():
 			return
@@ -239,6 +240,15 @@ func (h *healthMonitor) runSampler(db *pebble.DB, onSample func(*pebble.Metrics)
 		case <-h.metricsChanged:
 		}
 		h.sampleMetrics(db)
+		onSample(h.metrics.Load())
+	}
+}
+
+// countTableRead makes the sampler follow the misses of the block cache. Pebble does not report a memtable that it allocates
+// during a flush, which may leave no room for blocks.
+func (h *healthMonitor) countTableRead(size int) {
+	if h.readSize.Add(int64(size))%readSizePerSample < int64(size) {
+		syncutil.SendSignal(h.metricsChanged)
 	}
 }
 

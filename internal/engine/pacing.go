@@ -82,7 +82,7 @@ func (f *pacedFile) getUrgency() float64 {
 		return normalizeBacklog(f.health.stall.estimateMemTableCount(), minBacklogMemTableCount, maxBacklogMemTableCount)
 	}
 	urgency := normalizeBacklog(float64(metrics.Levels[0].Sublevels), minBacklogSublevelCount, maxBacklogSublevelCount)
-	if f.health.wasOverloaded != nil && f.health.wasOverloaded() {
+	if f.health.wasOverloaded() {
 		return max(urgency, overloadUrgency)
 	}
 	return urgency
@@ -122,7 +122,7 @@ func (p *GarbagePacer) CountRecord() {
 func (p *GarbagePacer) CheckPause() { p.pauseIfDue(p.getPauseFactor) }
 
 func (p *GarbagePacer) getPauseFactor() float64 {
-	if p.health.wasOverloaded != nil && p.health.wasOverloaded() {
+	if p.health.wasOverloaded() {
 		return process.GetPauseFactor(overloadShareDivisor)
 	}
 	return p.pauseFactor

@@ -36,10 +36,11 @@ type Range struct {
 	lockPageCount      int    // In the last checkpoint.
 	sampledDeleteCount uint64 // Only Apply uses it.
 	// publishedCommitTS is the highest commit timestamp of the effects whose locks readers can see.
-	publishedCommitTS atomic.Uint64
-	flushNumber       atomic.Uint64             // Of the flush that covers the range's last write.
-	smallMissCount    atomic.Uint64             // Since the last read-ahead that added nothing.
-	changeLog         atomic.Pointer[changeLog] // Nil unless a change feed reads the range.
+	publishedCommitTS  atomic.Uint64
+	flushNumber        atomic.Uint64             // Of the flush that covers the range's last write.
+	smallMissCount     atomic.Uint64             // Since the last read-ahead that added nothing.
+	readAheadResumeKey atomic.Pointer[[]byte]    // See runReadAhead.
+	changeLog          atomic.Pointer[changeLog] // Nil unless a change feed reads the range.
 
 	// mutex orders the writes of Apply and garbage collection, and changes of span. It guards the fields below.
 	mutex      syncutil.IOMutex

@@ -18,6 +18,10 @@ const (
 	readAheadMissCount = 64
 	// The read-aheads of an engine take at most one in readAheadProcessorDivisor processors.
 	readAheadProcessorDivisor = 4
+	// Under overload those goroutines wait in the run queue behind the requests, so the cache would fill most slowly when its
+	// misses cost most. One in inlineReadAheadInterval misses of a range then runs a read-ahead itself, which costs
+	// about twice as much as those misses.
+	inlineReadAheadInterval = 8
 )
 
 var areBackgroundReadsEager bool
@@ -41,23 +45,36 @@ func (l *readAheadLimiter) tryAcquireSlot() bool {
 	return count < l.maxRunningCount && l.runningCount.CompareAndSwap(count, count+1)
 }
 
-// startReadAhead follows a miss on key, whose value fits the free space of the version cache. It does not block.
+// startReadAhead follows a miss on key, whose value fits the free space of the version cache. Only under overload does it
+// wait for a read-ahead.
 func (r *Range) startReadAhead(key []byte) {
-	e := r.engine
-	if r.smallMissCount.Add(1) < readAheadMissCount && !areBackgroundReadsEager || !e.readAheads.tryAcquireSlot() {
-		return
+	e, missCount := r.engine, r.smallMissCount.Add(1)
+	switch {
+	case missCount < readAheadMissCount && !areBackgroundReadsEager:
+	case e.readAheads.tryAcquireSlot():
+		startKey := kv.GetNextKey(key)
+		e.background.Go(func() {
+			defer e.readAheads.runningCount.Add(-1)
+			r.runReadAhead(startKey)
+		})
+	case missCount%inlineReadAheadInterval == 0 && e.config.WasOverloaded():
+		r.runReadAhead(kv.GetNextKey(key))
 	}
-	startKey := kv.GetNextKey(key)
-	e.background.Go(func() {
-		defer e.readAheads.runningCount.Add(-1)
-		addedCount, err := r.readAhead(startKey)
-		if addedCount == 0 {
-			r.smallMissCount.Store(0)
-		}
-		if err != nil {
-			e.config.Logger.Debug("cannot read ahead for the version cache", "error", err)
-		}
-	})
+}
+
+// runReadAhead continues an earlier read-ahead that ended at maxReadAheadKeyCount, if there is one. Read-aheads that all
+// began at their misses would leave ever shorter gaps, each of which costs a seek and the overrun of the credit.
+func (r *Range) runReadAhead(startKey []byte) {
+	if resumeKey := r.readAheadResumeKey.Swap(nil); resumeKey != nil {
+		startKey = *resumeKey
+	}
+	addedCount, err := r.readAhead(startKey)
+	if addedCount == 0 {
+		r.smallMissCount.Store(0)
+	}
+	if err != nil {
+		r.engine.config.Logger.Debug("cannot read ahead for the version cache", "error", err)
+	}
 }
 
 // readAhead returns the number of entries that it has added. Like any fill it ignores locks, which readers check first.
@@ -81,6 +98,10 @@ func (r *Range) readAhead(startKey []byte) (addedCount int, err error) {
 		if err := record.load(iterator, commitTS); err != nil {
 			return addedCount, err
 		}
+		if keyCount == maxReadAheadKeyCount {
+			r.readAheadResumeKey.Store(new(appendUserKey(nil, prefix)))
+			break
+		}
 		if record.kind == kindShortPut && len(record.shortValue) < maxFreeFillSize {
 			entryKey.key = appendUserKey(entryKey.key[:0], prefix)
 			entryKey.hash = hashKey(entryKey.key)
@@ -88,7 +109,7 @@ func (r *Range) readAhead(startKey []byte) (addedCount int, err error) {
 				addedCount, credit = addedCount+1, min(credit+readAheadCredit, maxReadAheadCredit)
 			}
 		}
-		if credit, keyCount = credit-1, keyCount+1; credit == 0 || keyCount == maxReadAheadKeyCount {
+		if credit, keyCount = credit-1, keyCount+1; credit == 0 {
 			break
 		}
 	}

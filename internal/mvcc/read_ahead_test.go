@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/perkv/perkv/internal/engine"
@@ -53,6 +54,39 @@ func TestReadAheadWarmsTheCacheWithFewMisses(t *testing.T) {
 			t.Fatalf("miss_count=%d: expected at most %d", missCount, accountCount/10)
 		}
 	})
+}
+
+// The fixture has no slot for a read-ahead, like an overloaded store whose read-aheads wait in the run queue.
+func TestMissesWarmTheCacheThemselvesOnlyUnderOverload(t *testing.T) {
+	const accountCount = 20000
+	for _, isOverloaded := range []bool{false, true} {
+		config := newConfig(vfs.NewMem())
+		config.WasOverloaded = func() bool { return isOverloaded }
+		f := newFixtureWithConfig(t, config)
+		keys := f.writeColdRows(accountCount, 2)
+		missCount := 0
+		for index := range accountCount {
+			missCount += f.countCacheMisses([][]byte{keys[index*1237%accountCount]}, 10, false)
+		}
+		if isOverloaded && missCount > accountCount/10 || !isOverloaded && missCount != accountCount {
+			t.Errorf("is_overloaded=%t: miss_count=%d: expected at most %d under overload, and otherwise %d",
+				isOverloaded, missCount, accountCount/10, accountCount)
+		}
+	}
+}
+
+func TestReadAheadResumesWhereTheLastOneReachedItsLimit(t *testing.T) {
+	f := newFixture(t)
+	keys := f.writeColdRows(3*maxReadAheadKeyCount, 0)
+	for range 3 {
+		f.runReadAhead(keys[0])
+	}
+	if missCount := f.countCacheMisses(keys, 10, true); missCount > len(keys)/50 { // A full bucket evicts an entry.
+		t.Fatalf("miss_count=%d: expected at most %d", missCount, len(keys)/50)
+	}
+	if resumeKey := f.readAheadResumeKey.Load(); resumeKey != nil {
+		t.Fatalf("resume_key=%q at the end of the range: expected none", *resumeKey)
+	}
 }
 
 func TestReadAheadEndsWhereItGainsNothing(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -205,6 +206,10 @@ func (r *Range) measureVersions(maxVersionCount int64) (m measurement, err error
 	err = captured.visitColumn(r.engine.lifetime, columnWrite, func(recordKey, value []byte, isNewKey bool) error {
 		if m.totals.count > maxVersionCount {
 			return errTooManyVersions
+		}
+		// Under overload each yield would cost a pass through a long run queue, and ranges would outgrow their splits.
+		if m.totals.count%rowsPerYield == rowsPerYield-1 && maxVersionCount > smallVersionCount && !r.engine.config.WasOverloaded() {
+			runtime.Gosched()
 		}
 		return m.addVersion(recordKey, value, isNewKey)
 	})

@@ -40,4 +40,4 @@ func (s MemoryShares) getSum() int64 {
 
 // GetHeapHeadroom returns the garbage that the Go heap may hold between two collections. It is no share, because the
 // runtime's memory limit collects sooner while the shares are in use.
-func GetHeapHeadroom(memoryLimit int64) int64 { return min(memoryLimit/8, 1536*mebibyte) }
+func GetHeapHeadroom(memoryLimit int64) int64 { return min(memoryLimit/8, 4096*mebibyte) }

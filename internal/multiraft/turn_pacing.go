@@ -20,6 +20,8 @@ const (
 	minSlowRoundTrip    = time.Millisecond
 	roundTripFactor     = 2
 	maxProposalInterval = 3500 * time.Microsecond
+	// A node that needs its clients to write less often than every unsaturatedWriteInterval spaces its proposals by the excess.
+	unsaturatedWriteInterval = 8 * time.Millisecond
 
 	// A loop is busy if it gets minBusyInputCount messages and commands in pacedTurnInterval, on average.
 	pacedTurnInterval = time.Millisecond
@@ -83,9 +85,9 @@ func (l *loop) waitForTurn() {
 	<-l.wakeup
 }
 
-// computeProposalInterval returns the interval for a busy loop: the lower median over the monitored peers, which one slow peer
-// does not raise.
-func computeProposalInterval(peers []*peer) time.Duration {
+// computeProposalInterval returns the interval for a busy loop. It takes the lower median over the monitored peers, which one
+// slow peer does not raise. writeInterval is that of transport.Server.GetWriteInterval.
+func computeProposalInterval(peers []*peer, writeInterval time.Duration) time.Duration {
 	var intervals []time.Duration
 	for _, p := range peers {
 		if !p.isMonitored() || !p.isReachable() {
@@ -105,5 +107,5 @@ func computeProposalInterval(peers []*peer) time.Duration {
 		return 0
 	}
 	slices.Sort(intervals)
-	return intervals[(len(intervals)-1)/2]
+	return max(intervals[(len(intervals)-1)/2], writeInterval-unsaturatedWriteInterval)
 }

@@ -76,6 +76,17 @@ func (b *writeBudget) recordWrite(now time.Time) {
 	b.windowStartTime, b.writeCount = now, 0
 }
 
+// GetWriteInterval returns the interval that the Server's budget asks of its clients on a slow network, or 0 if they are idle.
+func (s *Server) GetWriteInterval() time.Duration {
+	b := s.writeBudget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if time.Since(b.windowStartTime) > 2*budgetWindow {
+		return 0
+	}
+	return b.getInterval()
+}
+
 // mayWaitForBudget reports whether a frame of method is subject to rules 2 and 3. Timestamp requests have their own pacing.
 func mayWaitForBudget(method Method) bool {
 	return method < MethodForward && method != MethodRelayTimestamps

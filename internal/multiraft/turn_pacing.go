@@ -20,8 +20,6 @@ const (
 	minSlowRoundTrip    = time.Millisecond
 	roundTripFactor     = 2
 	maxProposalInterval = 3500 * time.Microsecond
-	// A node that needs its clients to write less often than every unsaturatedWriteInterval spaces its proposals by the excess.
-	unsaturatedWriteInterval = 8 * time.Millisecond
 
 	// A loop is busy if it gets minBusyInputCount messages and commands in pacedTurnInterval, on average.
 	pacedTurnInterval = time.Millisecond
@@ -86,8 +84,9 @@ func (l *loop) waitForTurn() {
 }
 
 // computeProposalInterval returns the interval for a busy loop. It takes the lower median over the monitored peers, which one
-// slow peer does not raise. writeInterval is that of transport.Server.GetWriteInterval.
-func computeProposalInterval(peers []*peer, writeInterval time.Duration) time.Duration {
+// slow peer does not raise. A node that lacks the CPU time for its packets waits for half of commitInterval, which is
+// that of transport.Server.GetCommitInterval.
+func computeProposalInterval(peers []*peer, commitInterval time.Duration) time.Duration {
 	var intervals []time.Duration
 	for _, p := range peers {
 		if !p.isMonitored() || !p.isReachable() {
@@ -107,5 +106,5 @@ func computeProposalInterval(peers []*peer, writeInterval time.Duration) time.Du
 		return 0
 	}
 	slices.Sort(intervals)
-	return max(intervals[(len(intervals)-1)/2], writeInterval-unsaturatedWriteInterval)
+	return max(intervals[(len(intervals)-1)/2], commitInterval/2)
 }

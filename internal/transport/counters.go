@@ -31,10 +31,18 @@ func GetSentFrameCounts() map[Method]uint64 {
 // countFrames adds the frames of batch to sentFrameCounts, with one addition for each run of frames of one method.
 func countFrames(batch []byte) {
 	for len(batch) > 0 {
-		method, runLength := batch[frameMethodOffset], uint64(0)
-		for ; len(batch) > 0 && batch[frameMethodOffset] == method; runLength++ {
+		method, runLength := getCountedMethod(batch), uint64(0)
+		for ; len(batch) > 0 && getCountedMethod(batch) == method; runLength++ {
 			batch = batch[FrameHeaderSize+binary.LittleEndian.Uint32(batch):]
 		}
 		sentFrameCounts[method].Add(runLength)
 	}
+}
+
+// getCountedMethod returns 0 for a control frame, whose Method may hold other data.
+func getCountedMethod(frame []byte) Method {
+	if FrameKind(frame[frameKindOffset]) > FrameMessage {
+		return 0
+	}
+	return Method(frame[frameMethodOffset])
 }

@@ -16,7 +16,7 @@ import (
 // endian.
 const FrameHeaderSize = 14
 
-const frameMethodOffset = 5
+const frameKindOffset, frameMethodOffset = 4, 5
 
 // FrameKind is the type of a frame. The values are part of the wire format.
 type FrameKind uint8
@@ -42,7 +42,7 @@ type FrameHeader struct {
 
 // ParseFrameHeader decodes and validates the first FrameHeaderSize bytes of data.
 func ParseFrameHeader(data []byte) (FrameHeader, error) {
-	size, kind := binary.LittleEndian.Uint32(data), FrameKind(data[4])
+	size, kind := binary.LittleEndian.Uint32(data), FrameKind(data[frameKindOffset])
 	switch {
 	case kind < FrameRequest || kind > FrameClusterID:
 		return FrameHeader{}, fmt.Errorf("malformed frame: unknown kind %d", kind)
@@ -60,7 +60,7 @@ func appendFrame(buffer []byte, header FrameHeader, message Message) ([]byte, er
 	buffer = slices.Grow(buffer, size)[:start+size]
 	frame := buffer[start:]
 	binary.LittleEndian.PutUint32(frame, uint32(header.PayloadSize))
-	frame[4], frame[frameMethodOffset] = byte(header.Kind), byte(header.Method)
+	frame[frameKindOffset], frame[frameMethodOffset] = byte(header.Kind), byte(header.Method)
 	binary.LittleEndian.PutUint64(frame[6:], header.ID)
 	if header.PayloadSize == 0 {
 		return buffer, nil

@@ -18,6 +18,7 @@ import (
 //     asks for its interval in its pongs.
 //  3. That Server then responds to each write of the client with one write, once it has served the reads in it. A later reply,
 //     such as that of a commit, joins the response to the client's next write.
+//  4. A commit has four such waits where a read has one, so its frames end an interval early.
 //
 // The packets of a process thus depend on its spare CPU time, and not on the number of its peers.
 const (
@@ -25,7 +26,9 @@ const (
 	// A connection is busy while the moving average of the time between its writes is below busyWriteInterval.
 	busyWriteInterval = 8 * time.Millisecond
 
-	// The interval of rule 2 is at most maxIntervalRoundTripCount round trips, and at most maxWriteInterval.
+	// A frame waits for the budget's interval, divided by commitIntervalDivisor under rule 4. The result is at most
+	// maxIntervalRoundTripCount round trips, and at most maxWriteInterval.
+	commitIntervalDivisor     = 3
 	maxIntervalRoundTripCount = 8
 	maxWriteInterval          = 16 * time.Millisecond
 
@@ -72,24 +75,20 @@ func (b *writeBudget) recordWrite(now time.Time) {
 	// The square root damps the correction, because clients learn a Server's interval up to pongInterval late.
 	usage := float64(b.writeCount) / (duration.Seconds() * b.getWriteRate())
 	interval := float64(max(b.getInterval(), minWriteInterval)) * math.Sqrt(usage)
-	b.interval.Store(int64(min(time.Duration(interval), maxWriteInterval)))
+	b.interval.Store(int64(min(time.Duration(interval), commitIntervalDivisor*maxWriteInterval)))
 	b.windowStartTime, b.writeCount = now, 0
 }
 
-// GetWriteInterval returns the interval that the Server's budget asks of its clients on a slow network, or 0 if they are idle.
-func (s *Server) GetWriteInterval() time.Duration {
+// GetCommitInterval returns the interval that the Server's budget asks for the steps of a commit, or 0 if no client writes on a
+// slow network.
+func (s *Server) GetCommitInterval() time.Duration {
 	b := s.writeBudget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if time.Since(b.windowStartTime) > 2*budgetWindow {
 		return 0
 	}
-	return b.getInterval()
-}
-
-// mayWaitForBudget reports whether a frame of method is subject to rules 2 and 3. Timestamp requests have their own pacing.
-func mayWaitForBudget(method Method) bool {
-	return method < MethodForward && method != MethodRelayTimestamps
+	return b.getInterval() / commitIntervalDivisor
 }
 
 // isRead reports whether the response to a client's write waits for the reply to a request of method.
@@ -105,6 +104,7 @@ type writePacer struct {
 	writeTime       time.Time
 	averageInterval time.Duration
 	promptTime      time.Time // The earliest time of the next write, by rule 1.
+	commitTime      time.Time // The time of the next write by rule 4.
 	dueTime         time.Time // The time of the next write. It is not before promptTime.
 }
 
@@ -113,13 +113,24 @@ func (p *writePacer) getInterval() time.Duration {
 	if p == nil || p.budget == nil {
 		return 0
 	}
-	if interval := min(max(p.budget.getInterval(), p.requestedInterval), p.maxInterval); interval > minWriteInterval {
+	if interval := max(p.budget.getInterval(), p.requestedInterval); interval > minWriteInterval {
 		return interval
 	}
 	return 0
 }
 
-// recordWrite sets promptTime and dueTime.
+// getFrameTime returns the time from which a frame of method is written.
+func (p *writePacer) getFrameTime(method Method) time.Time {
+	switch {
+	case isRead(method), method == MethodAttestRangeTerms, method == MethodResolveLocks, method == MethodKeepAlive:
+		return p.dueTime
+	case method < MethodForward && method != MethodRelayTimestamps:
+		return p.commitTime
+	}
+	return p.promptTime // Timestamp requests have their own pacing, and other calls to meta are rare.
+}
+
+// recordWrite sets the times of the next write.
 func (p *writePacer) recordWrite(now time.Time) {
 	elapsed := min(now.Sub(p.writeTime), 4*busyWriteInterval)
 	if p.writeTime.IsZero() {
@@ -132,14 +143,18 @@ func (p *writePacer) recordWrite(now time.Time) {
 	if p.budget != nil {
 		p.budget.recordWrite(now)
 	}
-	switch interval := p.getInterval(); {
-	case interval == 0:
-		p.dueTime = p.promptTime
-	case p.isServer:
-		p.dueTime = now.Add(interval + interval/2) // The client's next write normally arrives first.
-	default:
-		p.dueTime = now.Add(interval)
+	interval := p.getInterval()
+	p.commitTime, p.dueTime = p.computeWriteTime(interval/commitIntervalDivisor), p.computeWriteTime(interval)
+}
+
+func (p *writePacer) computeWriteTime(interval time.Duration) time.Time {
+	if interval <= minWriteInterval {
+		return p.promptTime
 	}
+	if interval = min(interval, p.maxInterval); p.isServer {
+		interval += interval / 2 // The client's next write normally arrives first.
+	}
+	return p.writeTime.Add(interval)
 }
 
 // estimateRoundTrip returns the estimate of the kernel, or of a Network that makes its own, or 0.
@@ -178,7 +193,7 @@ func (s *pacedSocket) newPacer(budget *writeBudget, isCallerNode, isServer bool)
 	if isCallerNode {
 		budget = nil
 	}
-	return &writePacer{budget: budget, isServer: isServer, maxInterval: maxIntervalRoundTripCount * s.roundTrip}
+	return &writePacer{budget: budget, isServer: isServer, maxInterval: min(maxIntervalRoundTripCount*s.roundTrip, maxWriteInterval)}
 }
 
 // recordRead runs after each read. Linux otherwise answers each read of a one-way stream with a packet of its own.

@@ -52,3 +52,11 @@ func TestPacedWriterDelaysOnlyFramesThatFollowAWriteOfABusyConnection(t *testing
 		queue.close()
 	})
 }
+
+func TestPongWithAnIntervalCountsAsAControlFrame(t *testing.T) {
+	for kind, expected := range map[FrameKind]Method{FramePong: 0, FrameReply: MethodKeepAlive} {
+		if method := getCountedMethod(EncodeFrame(FrameHeader{Kind: kind, Method: MethodKeepAlive})); method != expected {
+			t.Errorf("kind=%d counted_method=%d: expected %d", kind, method, expected)
+		}
+	}
+}

@@ -160,10 +160,10 @@ func (c trafficCost) requireLatency(t *testing.T, method transport.Method, perce
 	}
 }
 
-func TestWritesOfBusyConnectionsFollowTheBudgetOfEitherSide(t *testing.T) {
+func TestWritesOfBusyConnectionsFollowTheServersBudget(t *testing.T) {
 	for name, config := range map[string]meshConfig{
-		"server": {clientCount: connectionCount, serverCount: 1, clientBudget: ampleBudget, serverBudget: writeBudget},
-		"client": {clientCount: 1, serverCount: connectionCount, clientBudget: writeBudget, serverBudget: writeBudget / connectionCount},
+		"many clients": {clientCount: connectionCount, serverCount: 1, clientBudget: ampleBudget, serverBudget: writeBudget},
+		"many servers": {clientCount: 1, serverCount: connectionCount, clientBudget: ampleBudget, serverBudget: writeBudget / connectionCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -232,5 +232,22 @@ func TestBlockedReadDelaysOtherReadsByAtMostAMillisecond(t *testing.T) {
 			requireNoError(t, callMethod(t.Context(), m.peers[0], methodEcho))
 			requireElapsed(t, startTime, slowRoundTrip, slowRoundTrip+time.Millisecond)
 		}
+	})
+}
+
+func TestCommitsWaitLessThanReadsForTheSameBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMesh(t, meshConfig{
+			clientCount: connectionCount, serverCount: 1, clientBudget: ampleBudget, serverBudget: writeBudget, roundTrip: slowRoundTrip,
+		})
+		// Each connection has 250 reads and 50 commits a second.
+		methods := append(slices.Repeat([]transport.Method{methodEcho}, 5), methodCommit)
+		m.sendTraffic(t, 4*time.Second, time.Second/300, methods...)
+		cost := m.sendTraffic(t, 2*time.Second, time.Second/300, methods...)
+		if rate := max(cost.requestWriteRate, cost.replyWriteRate); rate > 1.2*writeBudget {
+			t.Errorf("write_rate=%g: expected about %d", rate, writeBudget)
+		}
+		// With one interval for all frames, the two waits of a commit would take about budgetedInterval.
+		cost.requireLatency(t, methodCommit, 50, slowRoundTrip+commitDuration+budgetedInterval/2)
 	})
 }

@@ -185,3 +185,32 @@ func TestRoundsAndTransactionsTakeTurnsOnAHotKey(t *testing.T) {
 		f.requireInt64("q", 10+total)
 	})
 }
+
+func TestBatchesOfAHotKeyStayOnTheFastPathDuringAStall(t *testing.T) {
+	for _, stallDuration := range []time.Duration{200 * time.Millisecond, 3 * time.Second} {
+		t.Run(stallDuration.String(), func(t *testing.T) {
+			runWithDefaults(t, func(f *fixture) {
+				f.prepareCounters()
+				var calls sync.WaitGroup
+				callCount := 0
+				sendTransfers := func(count int, interval time.Duration) {
+					for range count {
+						operations := newQueuedTransfer(fmt.Sprint(callCount))
+						callCount++
+						calls.Go(func() { f.executeBatch(operations...) })
+						time.Sleep(interval)
+					}
+					calls.Wait()
+				}
+				sendTransfers(12, 0)
+				counts := f.countPairs(nil)
+				f.cluster.Network.StallHost(f.findLeader("q").Name, stallDuration)
+				sendTransfers(12, 15*time.Millisecond)
+				if homeCount := counts.homes.Load(); homeCount > 0 {
+					f.Errorf("home_count=%d: expected no batch at a home", homeCount)
+				}
+				f.requireInt64("q", int64(10+callCount))
+			})
+		})
+	}
+}

@@ -80,6 +80,13 @@ type wasteMeter struct {
 	skippedCount atomic.Uint32
 }
 
+// recordSample bounds the share. Only the probes lower it, and hundreds of attempts can fail together.
+func (m *wasteMeter) recordSample(isWasted bool) {
+	if !isWasted || m.share.Load() < maxLowShare*5/4 {
+		m.shareMeter.recordSample(isWasted)
+	}
+}
+
 func (m *wasteMeter) admitAttempt() bool {
 	return !m.isHigh() || m.skippedCount.Add(1)%probeInterval == 0
 }
@@ -164,8 +171,10 @@ func (s *Sender) mayUseFastPath(request *pb.ExecuteBatchRequest) bool {
 }
 
 // SendOnFastPath tries the non-empty request.Operations, and sets request.BatchId. Its results are those of SendBatch, or ErrFallback,
-// or the CODE_OVERLOADED of a store. It repeats an attempt that had a stale route. After a change of a hot key's leader, all batches in
-// flight would otherwise go to its home, and stop its rounds.
+// or a transient error without effect, after which the next attempt may take the fast path again.
+//
+// Only a conflict or a failed operation sends the batch of a hot key to its home. After a stall or a change of leader, all of its batches
+// would otherwise go there. Their groups wait for the slowest of all stores, stop the rounds meanwhile, and so cause further fallbacks.
 func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
 	if !s.mayUseFastPath(request) {
 		return ErrFallback
@@ -175,7 +184,23 @@ func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchReq
 			return err
 		}
 	}
-	return ErrFallback
+	return selectNextPath(request, errStaleRoute)
+}
+
+// IsDelay reports whether err, which has ended an attempt without effect, says nothing against another attempt on the same path.
+func IsDelay(err error) bool {
+	return routing.IsTransient(err) || kv.HasCode(err, pb.Code_CODE_KEY_LOCKED) || kv.HasCode(err, pb.Code_CODE_ROLLED_BACK)
+}
+
+// selectNextPath returns the result of SendOnFastPath after a delay with cause. A leader reports CODE_KEY_LOCKED only for a hot key.
+func selectNextPath(request *pb.ExecuteBatchRequest, cause error) error {
+	switch {
+	case request.HomeRank == 0 && !kv.HasCode(cause, pb.Code_CODE_KEY_LOCKED):
+		return ErrFallback
+	case kv.HasCode(cause, pb.Code_CODE_OVERLOADED):
+		return cause
+	}
+	return kv.NewError(pb.Code_CODE_NOT_SENT, "the attempt had no effect: %v", cause)
 }
 
 func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) (err error) {
@@ -184,10 +209,18 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 		busiestIndex = selectBusiestOperation(request.Operations)
 	}
 	busiestKey := request.Operations[busiestIndex].Key
+	if isHot {
+		if err := s.connection.Coordinator.WaitForCommitProgress(ctx, busiestKey); err != nil {
+			return err
+		}
+	}
 	a := s.newFastAttempt(request.Operations, busiestKey, isHot)
-	if a == nil {
+	if a == nil && isHot && slices.ContainsFunc(request.Operations, s.lacksLeader) {
+		return errStaleRoute
+	} else if a == nil {
 		return ErrFallback
 	}
+	a.IsRetry = request.Priority != 0
 	if a.StartTS, err = s.connection.Meta.GetPrefetchedTimestamp(ctx, 0); err != nil {
 		return err
 	}
@@ -212,12 +245,21 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 		return err
 	case IsStaleRoute(err):
 		return errStaleRoute
+	case err != nil && IsDelay(err):
+		return selectNextPath(request, err)
 	}
-	s.waste.recordSample(true)
+	if !a.IsRetry { // A retry may have met the locks of the previous attempt.
+		s.waste.recordSample(true)
+	}
 	if partnerIndex := a.findRejectedOperation(); isHot && partnerIndex >= 0 && kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) {
 		return s.sendToPartner(ctx, request, response, partnerIndex)
 	}
 	return ErrFallback
+}
+
+func (s *Sender) lacksLeader(operation *pb.BatchOperation) bool {
+	route := s.connection.Router.GetCachedRoute(operation.Key)
+	return route == nil || route.HasFailed()
 }
 
 // findRejectedOperation returns the index of the likeliest busy operation in the secondary ranges that were not evaluated, or -1.

@@ -3,7 +3,6 @@ package batch
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -43,8 +42,8 @@ func buildPairAnchor(queuedKey, partnerKey []byte) []byte {
 	return fmt.Appendf(slices.Clip(queuedKey), "\x00%016x%s%d", reservation.HashKey(partnerKey), sharedHomeInfix, pairAnchorIndex)
 }
 
-// selectHotPartner returns the index of an operation on the only hot key beside the home key of request, or -1. Only a key with many hot
-// partners is the queued key of a pair, and never a partner, so pairs do not wait for each other.
+// selectHotPartner returns the index of an operation on the only hot key beside the home key of request, or -1. The queued key of a pair
+// has many more hot partners than its partner has, so pairs do not wait for each other in a cycle.
 func (s *Sender) selectHotPartner(request *pb.ExecuteBatchRequest) (partnerIndex int) {
 	if partnerIndex = -1; request.HomeRank <= maxSharingRank {
 		return -1
@@ -54,7 +53,8 @@ func (s *Sender) selectHotPartner(request *pb.ExecuteBatchRequest) (partnerIndex
 		case key.rank > 0 && key.load.home.isActive():
 			return -1
 		case key.rank == 0 || bytes.Equal(operation.Key, request.Operations[request.HomeIndex].Key):
-		case key.rank > maxSharingRank || partnerIndex >= 0 && !bytes.Equal(operation.Key, request.Operations[partnerIndex].Key):
+		case key.rank > max(maxSharingRank, request.HomeRank-2),
+			partnerIndex >= 0 && !bytes.Equal(operation.Key, request.Operations[partnerIndex].Key):
 			return -1
 		default:
 			partnerIndex = index
@@ -68,8 +68,8 @@ func (s *Sender) sendToPartner(ctx context.Context, request *pb.ExecuteBatchRequ
 	queuedKey, partnerKey := request.Operations[request.HomeIndex].Key, request.Operations[partnerIndex].Key
 	anchorKey := buildPairAnchor(queuedKey, partnerKey)
 	queuedRoute, partnerRoute := s.connection.Router.GetCachedRoute(queuedKey), s.connection.Router.GetCachedRoute(partnerKey)
-	if !s.mayUseFastPath(request) || !IsMergeable(request.Operations) || !s.connection.Coordinator.CanCommitOperations(queuedRoute) ||
-		partnerRoute == nil || len(anchorKey) > kv.MaxKeySize || !kv.ContainsKey(queuedRoute.Range, anchorKey) || !s.pairWaste.admitAttempt() {
+	if !s.mayUseFastPath(request) || !IsMergeable(request.Operations) || !s.connection.Coordinator.HasOnePhaseCommits() ||
+		queuedRoute == nil || partnerRoute == nil || len(anchorKey) > kv.MaxKeySize || !kv.ContainsKey(queuedRoute.Range, anchorKey) || !s.pairWaste.admitAttempt() {
 		return ErrFallback
 	}
 	request.SharedHomeKey, request.PartnerOperationNumber = anchorKey, uint32(1+partnerIndex)
@@ -110,9 +110,6 @@ type MergedBatch struct {
 	HasHotPartner    bool
 }
 
-// errNotMergeable ends a merged batch before its first request.
-var errNotMergeable = errors.New("a range of the batches is unknown or has failed")
-
 // Commit makes one attempt on the fast path, and returns the values of all operations in order. An error with CODE_OUTCOME_UNKNOWN
 // leaves each batch to be resolved at the anchor. After any other error, none of them commits.
 func (m *MergedBatch) Commit(ctx context.Context, router *routing.Router, c *coordinator.Coordinator) (*pb.ExecuteBatchResponse, error) {
@@ -124,8 +121,11 @@ func (m *MergedBatch) Commit(ctx context.Context, router *routing.Router, c *coo
 	a.StartTS, a.PrimaryKey, a.ReservationOwner = m.StartTS, first.SharedHomeKey, m.ReservationOwner
 	a.HoldStartTS = func(kv.Timestamp) func() { return func() {} } // The clients hold the ids, which are older.
 	queuedKey, route := first.Operations[first.HomeIndex].Key, router.GetCachedRoute(a.PrimaryKey)
-	if !c.CanCommitOperations(route) || !kv.ContainsKey(route.Range, queuedKey) || !a.groupOperations(router, route, queuedKey) {
-		return nil, errNotMergeable
+	if route != nil && !kv.ContainsKey(route.Range, queuedKey) {
+		return nil, kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "a split has separated key=%.64q from the anchor of its pair", queuedKey)
+	}
+	if !c.CanCommitOperations(route) || !a.groupOperations(router, route, queuedKey) {
+		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "a range of the merged batches is unknown or unresponsive")
 	}
 	primary, response := &a.Ranges[len(a.Ranges)-1], new(pb.ExecuteBatchResponse)
 	primary.Request.HasHotPartner = m.HasHotPartner

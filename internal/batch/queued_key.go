@@ -19,6 +19,8 @@ const (
 	// A home needs fewer commands once its groups have several batches for each range. A client therefore sends the batches of a key
 	// to its home for homePreferenceDuration after one has followed that many others, and at least minSharingCount, in a group.
 	homePreferenceDuration = time.Second
+	// With more than maxHomeRangeCount ranges, a group waits for so many stores that one of them is usually slow.
+	maxHomeRangeCount = 64
 )
 
 // selectBusiestOperation returns the index of the operation whose range commits last, if no key is known to be hot. Conditions tend
@@ -53,7 +55,10 @@ func (p *homePreference) isActive() bool { return time.Now().UnixNano() < p.endT
 
 // recordGroupIndex records that a batch on the hot key with load has followed index others in a command or a group.
 func (s *Sender) recordGroupIndex(load *hotKeyLoad, index uint32) {
-	if load != nil && index >= minSharingCount && int(index) >= s.connection.Router.GetCachedRouteCount() {
+	if load == nil || index < minSharingCount {
+		return
+	}
+	if s.connection.Router.GetCachedRouteCount() <= min(int(index), maxHomeRangeCount) {
 		load.home.endTime.Store(time.Now().Add(homePreferenceDuration).UnixNano())
 	}
 }

@@ -78,6 +78,10 @@ type commitProgress struct {
 	blindWrites  blindWriteHistory
 }
 
+func (p *commitProgress) isResponsive(lockTTL time.Duration) bool {
+	return p.pendingCount.Load() == 0 || time.Duration(time.Now().UnixNano()-p.updateTime.Load()) < lockTTL
+}
+
 func (c *Coordinator) getCommitProgress(route *routing.Route) *commitProgress {
 	return &c.commitProgress[route.Range.RangeId%kv.RangeID(len(c.commitProgress))]
 }

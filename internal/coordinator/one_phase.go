@@ -23,12 +23,11 @@ const maxOnePhaseAge = 500 * time.Millisecond
 // canCommitInOnePhase reports whether the cluster supports one-phase commits, and the leader of route is known and has responded to
 // them within lockTTL.
 func (c *Coordinator) canCommitInOnePhase(route *routing.Route, lockTTL time.Duration) bool {
-	if route == nil || route.HasFailed() || !c.isFeatureActive(version.OnePhaseCommit) {
-		return false
-	}
-	progress := c.getCommitProgress(route)
-	return progress.pendingCount.Load() == 0 || time.Duration(time.Now().UnixNano()-progress.updateTime.Load()) < lockTTL
+	return route != nil && !route.HasFailed() && c.HasOnePhaseCommits() && c.getCommitProgress(route).isResponsive(lockTTL)
 }
+
+// HasOnePhaseCommits reports whether the cluster's version includes them.
+func (c *Coordinator) HasOnePhaseCommits() bool { return c.isFeatureActive(version.OnePhaseCommit) }
 
 func (c *Coordinator) isFeatureActive(feature version.Feature) bool {
 	return version.DecodePair(c.meta.GetCluster().GetClusterVersion()).Active.Includes(feature)

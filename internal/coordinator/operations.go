@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/routing"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -26,6 +27,7 @@ type OperationsTransaction struct {
 	StartTS    kv.Timestamp
 	PrimaryKey []byte
 	Ranges     []RangeOperations // The last holds PrimaryKey. A response may arrive after CommitOperations has returned.
+	IsRetry    bool              // The locks get a longer TTL.
 	// ReservationOwner and BatchIDs are set by a store that merges batches. It has admitted them, and has called ConfirmLeader.
 	ReservationOwner uint64
 	BatchIDs         []kv.Timestamp
@@ -40,11 +42,30 @@ func (c *Coordinator) CanCommitOperations(route *routing.Route) bool {
 	return c.canCommitInOnePhase(route, c.computeLockTTL(0, false, 0))
 }
 
+// WaitForCommitProgress returns once the leader of key has responded to this coordinator's one-phase commits again, or they have ended,
+// or its route has failed. It fails only if ctx ends first.
+func (c *Coordinator) WaitForCommitProgress(ctx context.Context, key []byte) error {
+	const pollsPerLockTTL = 8
+	for {
+		route, lockTTL := c.router.GetCachedRoute(key), c.computeLockTTL(0, false, 0)
+		if route == nil || route.HasFailed() || c.getCommitProgress(route).isResponsive(lockTTL) {
+			return nil
+		}
+		if retry.Sleep(ctx, lockTTL/pollsPerLockTTL) != nil {
+			return retry.NewError(ctx, "wait for an unresponsive range", nil)
+		}
+	}
+}
+
 // CommitOperations prewrites the secondary ranges, then commits the primary's range in one phase. It sends each request once. It
 // returns 0 and no error if an operation has failed. CODE_OUTCOME_UNKNOWN means that ctx ended before the outcome was known. In
 // every other case without a commit timestamp, the transaction never commits.
 func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransaction) (kv.Timestamp, error) {
-	startTime, lockTTLMS := time.Now(), kv.ConvertToMilliseconds(c.computeLockTTL(0, false, 0))
+	attemptCount := 0
+	if t.IsRetry {
+		attemptCount = maxRetryFactor / 2
+	}
+	startTime, lockTTLMS := time.Now(), kv.ConvertToMilliseconds(c.computeLockTTL(0, false, attemptCount))
 	secondaries, primary := t.Ranges[:len(t.Ranges)-1], &t.Ranges[len(t.Ranges)-1]
 	for index := range t.Ranges {
 		request := &t.Ranges[index].Request

@@ -94,8 +94,11 @@ func (r *replica) recordWrittenSize(key []byte, size int) {
 }
 
 // recordWrite accounts for a write of keys.
-func (r *replica) recordWrite(keys [][]byte) {
-	r.load.addCost(keys[rand.IntN(len(keys))], writtenKeyCost*len(keys))
+func (r *replica) recordWrite(keys [][]byte) { r.recordWriteAt(keys[rand.IntN(len(keys))], keys) }
+
+// recordWriteAt is recordWrite for a write that loadKey stands for.
+func (r *replica) recordWriteAt(loadKey []byte, keys [][]byte) {
+	r.load.addCost(loadKey, writtenKeyCost*len(keys))
 	if isSampled() {
 		r.store.statistics.recordWrittenKeys(keys)
 	}

@@ -2,12 +2,10 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
@@ -33,11 +31,16 @@ const (
 	maxQueuedCallCount = 2 * maxRoundCallCount // For each key.
 	// maxPipelineDepth bounds the unapplied rounds of a key, whose outcomes are unknown if the leader fails.
 	maxPipelineDepth = 8
-	queueShardCount  = 256
+	// With roundReservationTTL, no older writer revokes a round that still waits for the lock of the previous holder.
+	roundReservationTTL = 4 * maxReserveWait
+	queueShardCount     = 256
 )
 
 // errQueuedKeyBusy ends the evaluation of a round whose key another writer has locked or reserved.
 var errQueuedKeyBusy = fmt.Errorf("%w or reservation on a queued key", errLockFound)
+
+// errHotKeyBusy rejects the requests that have waited too long for a hot key. Their clients repeat them, instead of using its home.
+var errHotKeyBusy = kv.NewError(pb.Code_CODE_KEY_LOCKED, "other writers occupy the queued key of the batch: retry with a new start_ts")
 
 // commitQueueTable holds the calls that wait for each queued key. Its zero value is empty. It is safe for concurrent use.
 type commitQueueTable struct {
@@ -124,7 +127,7 @@ type proposedRound struct {
 func (c *operationsCall) commitInQueue() error {
 	if isLeader, isQueued := c.commitQueues.joinQueue(c); !isLeader {
 		if c.ranks.RecordContention(c.queuedHash); !isQueued {
-			return errKeyContended
+			return errHotKeyBusy
 		}
 		if !<-c.leaderSignal {
 			return c.roundError
@@ -191,14 +194,10 @@ func (r *commitRound) reserveKey() (isReserved bool) {
 	if r.ranks.RecordContention(r.hash); r.ranks.GetRank(r.hash) == 0 {
 		return false
 	}
-	first := r.calls[0].request
-	ttl := min(time.Duration(first.LockTtlMs)*time.Millisecond, maxReserveWait)
-	ctx, cancel := context.WithTimeout(r.getCallContext(), ttl)
-	defer cancel()
-	r.owner = first.StartTs
-	request := &pb.ReserveKeysRequest{Keys: [][]byte{r.key}, Owner: r.owner, Priority: r.owner, TtlMs: kv.ConvertToMilliseconds(ttl)}
+	r.owner = r.calls[0].request.StartTs
+	request := &pb.ReserveKeysRequest{Keys: [][]byte{r.key}, Owner: r.owner, Priority: r.owner, TtlMs: kv.ConvertToMilliseconds(roundReservationTTL)}
 	response := new(pb.ReserveKeysResponse)
-	return r.ReserveKeys(ctx, request, response) == nil && response.Status == pb.ReserveStatus_RESERVE_STATUS_GRANTED
+	return r.ReserveKeys(r.getCallContext(), request, response) == nil && response.Status == pb.ReserveStatus_RESERVE_STATUS_GRANTED
 }
 
 // evaluateCalls is the evaluator of the round. It sets the roundError of each call that it rejects.
@@ -261,10 +260,12 @@ func (c *operationsCall) claimKeys(usedKeys map[string]bool) (areNew bool) {
 
 // finishCalls sets the result of each call from err, the result of the round, and wakes the calls after the first.
 func (r *commitRound) finishCalls(err error) {
-	if errors.Is(err, errQueuedKeyBusy) {
-		err = errKeyContended
-	}
 	rank, commitCount := r.ranks.GetRank(r.hash), 0
+	if errors.Is(err, errQueuedKeyBusy) {
+		if err = errHotKeyBusy; rank == 0 {
+			err = errKeyContended
+		}
+	}
 	for index, c := range r.calls {
 		switch {
 		case err != nil: // A rejected call is in no command, but an unknown outcome is a safe result for it too.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/perkv/perkv/internal/batch"
@@ -228,7 +229,11 @@ func (c *operationsCall) evaluatePrewrite(view *rangeView, effects *mvcc.Effects
 	if err := c.admitPrewrite(view, &c.prewrite, size); err != nil {
 		return err
 	}
-	view.recordWrite(keys)
+	loadKey := c.getQueuedKey() // A split between it and the other keys would leave it without a primary, and so without rounds.
+	if loadKey == nil {
+		loadKey = keys[rand.IntN(len(keys))]
+	}
+	view.recordWriteAt(loadKey, keys)
 	view.recordWrittenSize(c.keys[0], size)
 	commitTS, lock, err := view.columns.EvaluateQueuedPrewrite(effects, &c.prewrite, minCommitTS, c.getQueuedKey())
 	if conflict, isCoded := errors.AsType[*pb.Error](err); isCoded && conflict.Code == pb.Code_CODE_WRITE_CONFLICT {

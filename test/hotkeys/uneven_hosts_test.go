@@ -26,6 +26,8 @@ var (
 	modelStoreCount    = flag.Int("model-store-count", 0, "stores of the model of uneven hosts, which 0 skips")
 	modelMerchantCount = flag.Int("model-merchant-count", 100, "busiest merchants whose transfers all run in that model")
 	busyHostCount      = flag.Int("busy-host-count", 3, "stores of that model that stall for 20 to 80 ms, twice a second")
+	modelLatency       = flag.Duration("model-latency", 1500*time.Microsecond, "minimum one-way delay of that model")
+	hotLeaderStall     = flag.Duration("hot-leader-stall", 0, "stall of the busiest merchant's leader at the end of the warm-up of that model")
 	hasShortStalls     = flag.Bool("short-stalls", true, "every host of that model stalls for 2 to 20 ms, twice a second")
 )
 
@@ -232,14 +234,14 @@ func TestMixOnUnevenHosts(t *testing.T) {
 			clients, hostNames = append(clients, database), append(hostNames, name)
 		}
 		mustSpreadRanges(t, clients[0], modelRangesPerStore**modelStoreCount, 30*time.Second)
-		cluster.Network.SetDefaultLink(simnet.Link{Latency: 1500 * time.Microsecond, Jitter: time.Millisecond})
+		cluster.Network.SetDefaultLink(simnet.Link{Latency: *modelLatency, Jitter: time.Millisecond})
 
 		ctx, cancel := context.WithCancel(t.Context())
 		var stalls sync.WaitGroup
 		defer stalls.Wait()
 		defer cancel()
 		// A stall of a key's own leader delays it in any design, so the busy hosts, which come first, lead none of the hottest wallets.
-		for _, walletID := range []int{cashbackID, getMerchantID(0), getMerchantID(1), getMerchantID(2)} {
+		for _, walletID := range []int{cashbackID, getMerchantID(2), getMerchantID(1), getMerchantID(0)} {
 			leader, err := cluster.FindRangeLeader(t.Context(), newBalanceKey(walletID))
 			if err != nil {
 				t.Fatal(err)
@@ -254,6 +256,7 @@ func TestMixOnUnevenHosts(t *testing.T) {
 				stalls.Go(func() { stallHost(ctx, cluster.Network, name, random, 2*time.Millisecond, 20*time.Millisecond) })
 			}
 		}
+		defer time.AfterFunc(*warmupDuration, func() { cluster.Network.StallHost(hostNames[len(hostNames)-1], *hotLeaderStall) }).Stop()
 		recorder := &traceRecorder{traces: map[int]*transferTrace{}, calls: map[callID]pendingCall{}}
 		cluster.Network.SetObserver(recorder.observeFrame)
 		result := runSampledLoad(t.Context(), clients, recorder)

@@ -2,9 +2,8 @@ package groupcommit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -17,12 +16,12 @@ import (
 
 // This file serves the batches of a pair, which package batch describes, at the leader of the partner. Their group is one transaction
 // whose primary is the pair's anchor, so invariants 2 and 3 hold as at a shared home. A batch reports no failed operation:
-// after any failure its client sends it to its home, under a new id.
+// its client then sends it to its home, under a new id.
 
 // maxPairCallCount bounds the batches that wait for one pair. A home serves more of them in one group.
 const maxPairCallCount = batch.MaxMergedOperationCount
 
-var errPairBacklog = errors.New("too many batches wait for the pair")
+var errPairBacklog = kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "too many batches wait for the pair")
 
 // pairCall is one batch of a pair. From joinQueue until its signalDone, response belongs to the goroutine that runs a group.
 type pairCall struct {
@@ -154,7 +153,7 @@ func (e *Executor) commitPairGroup(leader *pairCall) (calls []*pairCall, result 
 	defer e.Host.ReleaseKeys(ctx, &pb.ReleaseKeysRequest{Keys: [][]byte{partnerKey}, Owner: merged.ReservationOwner}, nil) //nolint:errcheck // It cannot fail.
 	merged.StartTS, err = e.reservePartner(ctx, leader)
 	if calls = e.pairs.listGroup(leader); err != nil {
-		return calls, nil, fmt.Errorf("reserve partner_key=%.64q: %v", partnerKey, err) // The code of a probe is not that of the batch.
+		return calls, nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "reserve partner_key=%.64q: %v", partnerKey, err) // The code of a probe is not that of the batch.
 	}
 	merged.HasHotPartner = e.Ranks.GetRank(reservation.HashKey(partnerKey)) > 0
 	for _, c := range calls {
@@ -169,8 +168,12 @@ func (e *Executor) commitPairGroup(leader *pairCall) (calls []*pairCall, result 
 func (e *Executor) reservePartner(ctx context.Context, leader *pairCall) (startTS kv.Timestamp, err error) {
 	request, startTime := leader.request, time.Now()
 	e.Meta.StartPrefetch()
-	for _, operation := range request.Operations { // The fast path uses only cached routes.
-		if _, err := e.Router.LocateKey(ctx, operation.Key); err != nil {
+	for _, operation := range request.Operations { // The fast path uses only cached routes whose last request has succeeded.
+		route, err := e.Router.LocateKey(ctx, operation.Key)
+		if err == nil && route.HasFailed() {
+			err = e.coordinator.ConfirmLeader(ctx, operation.Key, request.BatchId)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -179,7 +182,8 @@ func (e *Executor) reservePartner(ctx context.Context, leader *pairCall) (startT
 	}
 	ttl := min(minReservationTTL+4*max(e.Host.GetExpectedLockTime(), time.Since(startTime)), maxReservationTTL)
 	reserve := &pb.ReserveKeysRequest{
-		Keys: [][]byte{leader.getPartnerKey()}, Owner: request.BatchId, Priority: request.BatchId, TtlMs: kv.ConvertToMilliseconds(ttl),
+		Keys: [][]byte{leader.getPartnerKey()}, Owner: request.BatchId, Priority: cmp.Or(request.Priority, request.BatchId),
+		TtlMs:   kv.ConvertToMilliseconds(ttl),
 		HomeKey: leader.getQueuedKey(), HomeRank: request.HomeRank,
 	}
 	response := new(pb.ReserveKeysResponse)
@@ -189,11 +193,13 @@ func (e *Executor) reservePartner(ctx context.Context, leader *pairCall) (startT
 	return e.Meta.GetPrefetchedTimestamp(ctx, response.Keys[0].ReadTs)
 }
 
-// setFailure reports err as an unknown outcome, or as a rejection after which the client uses the home.
+// setFailure reports err as an unknown outcome, as a delay after which the client repeats the pair, or as a conflict after which the client uses the home.
 func (c *pairCall) setFailure(err error) {
 	code := pb.Code_CODE_WRITE_CONFLICT
 	if kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
 		code = pb.Code_CODE_OUTCOME_UNKNOWN
+	} else if batch.IsDelay(err) {
+		code = pb.Code_CODE_UNAVAILABLE
 	}
 	c.response.Failure = kv.NewError(code, "the group of batch_id=%d has failed: %v", c.request.BatchId, err)
 }

@@ -146,7 +146,7 @@ func (n *Network) ResumeHost(name string) { n.applyChange(func() { delete(n.paus
 func (n *Network) StallHost(name string, duration time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.hosts[name].stallEndTime = time.Now().Add(duration)
+	n.hosts[name].stallEndTime = n.hosts[name].delayByStall(time.Now().Add(duration))
 }
 
 // ResetConnections fails both ends of every connection between two hosts, and discards the bytes in transit.

@@ -16,7 +16,7 @@ const (
 	queuedWaveInterval  = 60 * time.Millisecond // A client avoids the fast path for a key that it has written within 50 ms.
 	repeatedBatchStride = 4
 	clientWaveCount     = 16
-	maxQueuedWaveSize   = 10
+	maxQueuedWaveSize   = 20
 	neighborKeyCount    = 192 // The keys after a queued key, which are usually in its range.
 	maxWaveReadDelay    = 8 * time.Millisecond
 
@@ -73,10 +73,11 @@ func (w *worker) runQueuedWave(executors [2]batchExecutor) {
 	queuedKey := getQueuedKey(w.random.IntN(queuedKeyCount))
 	partnerKey := getQueuedKey(2*w.random.IntN(queuedKeyCount/2)) - counterStride
 	hasPartner := w.random.IntN(3) == 0
+	waveDuration := time.Millisecond << w.random.IntN(5) // A short wave fills one round, and a long one several that overlap.
 	var wave sync.WaitGroup
 	for range 2 + w.random.IntN(maxQueuedWaveSize-1) {
 		neighborKey, remoteKey := queuedKey+1+w.random.IntN(neighborKeyCount), w.random.IntN(warmKeyCount)
-		w.startCall(&wave, time.Millisecond, func(caller *worker) {
+		w.startCall(&wave, waveDuration, func(caller *worker) {
 			write := &writeRecord{Interface: "queued_key"}
 			for _, key := range []int{remoteKey | 1, neighborKey | 1} { // An addition would make its key the queued one.
 				write.Operations = append(write.Operations, caller.newWrite(operationSet, key))
@@ -87,7 +88,7 @@ func (w *worker) runQueuedWave(executors [2]batchExecutor) {
 			write.Operations = append(write.Operations, caller.drawBatchOperations(queuedKey)...)
 			caller.recordBatch(write, executors[caller.random.IntN(2)])
 		})
-		w.startCall(&wave, maxWaveReadDelay, func(caller *worker) {
+		w.startCall(&wave, waveDuration+maxWaveReadDelay, func(caller *worker) {
 			read := &readRecord{Interface: "native", Keys: []int{[]int{queuedKey, neighborKey | 1, remoteKey | 1}[caller.random.IntN(3)]}}
 			if caller.random.IntN(4) == 0 {
 				read.Keys, read.StartKey, read.EndKey = nil, queuedKey, queuedKey+neighborKeyCount

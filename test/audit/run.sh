@@ -21,7 +21,7 @@ run_audit() {
     -output-directory "$output_directory" -duration "$duration" -round-duration 40s -audit-recoveries -old-meta-majority \
     -audit-rate 800 -audit-worker-count 88 "${@:2}" >"$log_path" 2>&1 || exit_code=$?
   echo "== $1: $(grep -ao -m1 -e '-seed [0-9]*' "$log_path")"
-  grep -av ' begin \| end ' "$log_path" | tail -n "$((exit_code == 0 ? 3 : 20))"
+  grep -av ' begin \| end \|etcd-client' "$log_path" | tail -n "$((exit_code == 0 ? 3 : 20))"
   return "$exit_code"
 }
 

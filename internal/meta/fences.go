@@ -39,13 +39,14 @@ func (l *leader) declareNodeLost(ctx context.Context, request *pb.DeclareNodeLos
 		&pb.MetaCommand{Command: &pb.MetaCommand_DeclareNodeLost{DeclareNodeLost: request.NodeId}})
 }
 
-// listWaitingStores returns the stores that are up and have yet to compare their logs with that of absent.
+// listWaitingStores returns the stores that are up and have yet to compare their logs with that of absent. The record of a stalled store
+// also lists the peers that it has fenced since its last sync.
 func listWaitingStores(current state.State, stores []storeView, absent storeView) (nodeIDs []kv.NodeID) {
 	if absent.IsUp || current.IsNodeLost(absent.NodeID) {
 		return nil
 	}
 	for _, store := range stores {
-		if store.IsUp && slices.Contains(current.GetFenceRecord(store.NodeID).GetPendingNodeIds(), absent.NodeID) {
+		if store.IsUp && !store.statistics.GetIsStalled() && slices.Contains(current.GetFenceRecord(store.NodeID).GetPendingNodeIds(), absent.NodeID) {
 			nodeIDs = append(nodeIDs, store.NodeID)
 		}
 	}

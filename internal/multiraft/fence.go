@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -20,6 +21,8 @@ import (
 // Invariants:
 //  1. No Raft message passes between two nodes while the record of either has a fence against the other.
 //  2. A peer that was required at a start stays pending in the record, and so required, until its comparison has ended.
+//  3. A fence spares its owner the wait only once the recorded position covers it. While the owner's disk hangs, the record lists the
+//     fenced peer as pending, so that the fence spares only that peer.
 //
 // Timeouts only decide when to fence.
 
@@ -34,6 +37,8 @@ const (
 	slowFenceCallTimeout = 15 * time.Second
 	finalFenceTimeout    = 500 * time.Millisecond
 )
+
+var errSyncAbandoned = errors.New("the wait for a sync was abandoned")
 
 // fencer maintains the node's FenceRecord.
 type fencer struct {
@@ -132,7 +137,7 @@ func (p *peer) recordFencedFrame() {
 func (f *fencer) runUpdates() {
 	for h := f.host; ; {
 		isStopping := f.isStopping.Load()
-		if f.updateRecord(isStopping) == nil && isStopping {
+		if f.updateRecord(isStopping) == nil && isStopping && !f.needsSync {
 			f.isStopped.Store(true)
 			return
 		}
@@ -292,10 +297,13 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 	// The entries that reached a floor must be within the recorded position.
 	hasFewerPending := len(record.PendingNodeIds) < len(f.response.Load().Record.GetPendingNodeIds())
 	if f.needsSync || hasFewerPending && h.isStarted.Load() {
-		if err := h.waitForAppendSyncs(); err != nil {
+		// Without the previous record, every fence would count as unsynced.
+		err := h.waitForAppendSyncs(func() bool { return h.isStalled.Load() && f.response.Load().Record != nil })
+		if f.needsSync = err != nil; errors.Is(err, errSyncAbandoned) {
+			record = addUnsyncedPeers(record, f.response.Load().Record)
+		} else if err != nil {
 			return err
 		}
-		f.needsSync = false
 	}
 	for !record.EqualVT(f.saved) {
 		request := &pb.UpdateFencesRequest{NodeId: record.NodeId, Record: record.CloneVT(), Position: h.GetPosition()}
@@ -317,12 +325,33 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 	return nil
 }
 
+// addUnsyncedPeers upholds invariant 3. It returns a copy of record that relies on no sync since previous: the pending peers of previous
+// stay pending, and the peer of each new fence becomes one whose own fence can replace its answer.
+func addUnsyncedPeers(record, previous *pb.FenceRecord) *pb.FenceRecord {
+	pendingIDs := slices.Concat(record.PendingNodeIds, previous.PendingNodeIds)
+	for _, fence := range record.Fences {
+		if !slices.ContainsFunc(previous.Fences, func(saved *pb.PeerFence) bool { return saved.NodeId == fence.NodeId }) {
+			pendingIDs = append(pendingIDs, fence.NodeId)
+		}
+	}
+	slices.Sort(pendingIDs)
+	needsAnswer := func(r *pb.FenceRecord, nodeID kv.NodeID) bool {
+		return slices.Contains(r.PendingNodeIds, nodeID) && !slices.Contains(r.FloorNodeIds, nodeID)
+	}
+	extended := record.CloneVT()
+	extended.PendingNodeIds = slices.Compact(pendingIDs)
+	extended.FloorNodeIds = slices.DeleteFunc(slices.Clone(extended.PendingNodeIds),
+		func(nodeID kv.NodeID) bool { return needsAnswer(record, nodeID) || needsAnswer(previous, nodeID) })
+	return extended
+}
+
 func (h *Host) mayExtendFenceRecord() bool {
 	return h.config.MayExtendFenceRecord != nil && h.config.MayExtendFenceRecord()
 }
 
-// waitForAppendSyncs returns once every entry that was appended before the call is durable.
-func (h *Host) waitForAppendSyncs() (err error) {
+// waitForAppendSyncs returns once every entry that was appended before the call is durable, or errSyncAbandoned once isAbandoned, which
+// may be nil, holds during the wait for the disk.
+func (h *Host) waitForAppendSyncs(isAbandoned func() bool) (err error) {
 	for _, l := range h.loops {
 		var syncCount uint64
 		for range 2 { // A turn requests its sync after its tasks.
@@ -330,7 +359,14 @@ func (h *Host) waitForAppendSyncs() (err error) {
 				return err
 			}
 		}
-		isSynced := func() (bool, error) { return l.completedSyncCount.Load() >= syncCount, nil }
+		isSynced := func() (bool, error) {
+			if l.completedSyncCount.Load() >= syncCount {
+				return true, nil
+			} else if isAbandoned != nil && isAbandoned() {
+				return true, errSyncAbandoned
+			}
+			return false, nil
+		}
 		if err := h.pollUntil(h.ctx, time.Millisecond, isSynced); err != nil {
 			return err
 		}

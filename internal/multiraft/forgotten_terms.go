@@ -56,7 +56,7 @@ func (g *Group) SyncTermSkip(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return g.host.waitForAppendSyncs()
+	return g.host.waitForAppendSyncs(nil)
 }
 
 // awaitsMajority reports whether the required peers that have not answered are a majority of voters. One of them may know

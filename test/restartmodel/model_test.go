@@ -22,6 +22,7 @@ const (
 	ruleFenceEnd          rule = "fence_end"           // A fence lists the entries that the peer may have committed.
 	rulePendingPeer       rule = "pending_peer"        // A required voter stays required across restarts.
 	ruleStopRecordVersion rule = "stop_record_version" // Every start invalidates the earlier stop records.
+	ruleUnsyncedFence     rule = "unsynced_fence"      // A fence that its owner has not synced spares only its target.
 	ruleForgottenGroup    rule = "forgotten_group"     // Such a voter reports its comparison once a response has named the voters.
 	ruleFenceMembership   rule = "fence_membership"    // A fence names the voters too.
 	ruleAwaitingPeer      rule = "awaiting_peer"       // Its response is inconclusive while it awaits any peer.
@@ -42,6 +43,8 @@ type model struct {
 	removedRule rule
 	// hasOldMemberships lets an old disk precede the large membership. Such a voter counts only after its whole comparison.
 	hasOldMemberships bool
+	// hasHungDisks makes every fence one that its owner has recorded without a sync.
+	hasHungDisks bool
 	// repeatsQueries lets later responses lower a second-hand floor. A model with a loss always does.
 	repeatsQueries bool
 }
@@ -167,12 +170,14 @@ func (m model) addFence(s *groupState, owner, target int, hasPosition bool) {
 	o, t := &s.voters[owner], &s.voters[target]
 	o.fenceMask |= newMask(target)
 	if s.holdsEntry(owner) {
-		o.flags |= hasEntry | isEntryPinned
+		if !m.hasHungDisks {
+			o.flags |= hasEntry | isEntryPinned
+		}
 		if m.hasRule(ruleFenceEnd) && owner != leaderIndex && (target == leaderIndex || m.voterCount >= minLargeGroupSize) {
 			o.fenceEndMask |= newMask(target)
 		}
 	}
-	if o.hasAnyFlag(hasLaterTerm) {
+	if o.hasAnyFlag(hasLaterTerm) && !m.hasHungDisks {
 		o.flags |= hasSyncedTerm | isTermPinned
 	}
 	if !hasPosition {
@@ -268,7 +273,7 @@ func (m model) visitStarts(s groupState, index int, hasStopRecord bool, name str
 		isPending := v.pendingMask.hasVoter(peer) && m.hasRule(rulePendingPeer)
 		switch p := &s.voters[peer]; {
 		case peer == index:
-		case !isPending && (hasStopRecord || v.fenceMask.hasVoter(peer)):
+		case !isPending && (hasStopRecord || v.fenceMask.hasVoter(peer) && (!m.hasHungDisks || !m.hasRule(ruleUnsyncedFence))):
 		case p.fenceEndMask.hasVoter(index) && !v.hasAnyFlag(hasEntry):
 			v.flags, floorMask = v.flags|hasFloor, floorMask|newMask(peer)
 			if v.hasAnyFlag(hasOldMembership) && m.hasRule(ruleFenceMembership) {

@@ -75,6 +75,7 @@ func requireSafeModels(t *testing.T, models ...model) {
 
 func TestEachRuleForOneOldDiskIsNecessary(t *testing.T) {
 	requireNecessaryRules(t, map[rule]model{
+		ruleUnsyncedFence:     {voterCount: 3, faults: faultCounts{crashCount: 1, rollbackCount: 1, fenceCount: 2}, hasHungDisks: true},
 		ruleSuspension:        newScheduledModel(3, rollBackFollower),
 		ruleVoteFloor:         newScheduledModel(3, rollBackFollower),
 		ruleTermAdoption:      newScheduledModel(3, rollBackFollower),

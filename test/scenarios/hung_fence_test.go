@@ -1,40 +1,49 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
+// crashBesideHungDisk hangs the disk of a follower, kills the other one, and then cuts the power of the first.
+func crashBesideHungDisk(s *scenario.Scenario) (hung, killed *testcluster.Node) {
+	s.SetValues("old", "a")
+	followers := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))
+	hung, killed = followers[0], followers[1]
+	hung.HangSyncs()
+	s.SetValues("unsynced", "a")
+	time.Sleep(7 * time.Second)
+	killed.Kill()
+	time.Sleep(6 * time.Second)
+	hung.CutPower(0)
+	hung.ResumeSyncs()
+	return hung, killed
+}
+
 func TestRestartBesideAStoreThatCrashedWithAHungDiskNeedsNoOperator(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a store with a hung disk records no fence", func() (violation error) {
-		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-			s.SetValues("old", "a")
-			followers := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))
-			hung, restarted := followers[0], followers[1]
-			hungID := s.FindNodeID(hung)
-			hung.HangSyncs()
-			s.SetValues("unsynced", "a")
-			time.Sleep(7 * time.Second)
-			restarted.Kill()
-			time.Sleep(6 * time.Second)
-			hung.CutPower(0)
-			hung.ResumeSyncs()
-			s.Require(restarted.Start())
-			if violation = s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"); violation != nil {
-				s.WaitForProblem(fmt.Sprintf("`perkv node declare-lost %d`", hungID))
-				s.Require(declareNodeLost(s, hungID))
-				s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
-			}
-			s.Require(hung.Start())
-		})
-		return violation
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		hung, killed := crashBesideHungDisk(s)
+		s.Require(killed.Start())
+		s.Require(s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"))
+		s.Require(hung.Start())
+	})
+}
+
+// No recorded position covers the fence of the hung store, so that store must still compare its log with the fenced one.
+func TestStoreThatCrashedWithAHungDiskAwaitsThePeerThatItHasFenced(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		hung, killed := crashBesideHungDisk(s)
+		s.Require(hung.Start())
+		s.WaitForProblem("at " + killed.Address + ", which may hold the only copy")
+		s.Require(killed.Start())
+		s.SetValues("new", "a")
 	})
 }

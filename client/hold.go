@@ -4,7 +4,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -15,13 +14,16 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
-	holderShardCount = 64
+	holdBlockSlotCount = 32
+	// A shard removes its empty blocks when their number has doubled, and from this number.
+	minPrunedBlockCount = 8
 
 	// The holder inspects the open snapshots holdChecksPerRetention times in each GC retention period.
 	holdChecksPerRetention = 8
@@ -106,22 +108,62 @@ func sendHoldRequest(
 // holdEntry is an open snapshot or transaction, in one shard.
 type holdEntry struct {
 	ts         kv.Timestamp
-	shard      *holderShard
+	slot       *atomic.Pointer[holdEntry] // It refers to the entry until that is released or aged, and is never reused.
 	isReleased atomic.Bool
 
 	// These fields belong to the shard's mutex.
-	previous, next *holdEntry
-	isAged         bool // The entry has moved from the shard's list to its aged entries.
-	isInPast       bool // The entry was opened at an earlier timestamp.
-	isTooOld       bool // The safe point has passed ts, so the entry must not keep the hold from protecting others.
+	isAged   bool // The entry has moved from its slot to the shard's aged entries.
+	isInPast bool // The entry was opened at an earlier timestamp.
+	isTooOld bool // The safe point has passed ts, so the entry must not keep the hold from protecting others.
+}
+
+// holdBlock has the slots of consecutive entries. An entry is usually released on another processor than the one that added it, so
+// a release takes no mutex and writes only its own slot.
+type holdBlock [holdBlockSlotCount]atomic.Pointer[holdEntry]
+
+func (b *holdBlock) isEmpty() bool {
+	for index := range b {
+		if b[index].Load() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 type holderShard struct {
-	mutex sync.Mutex
-	first *holdEntry // The intrusive list of the entries that were opened in the current interval.
+	mutex          sync.Mutex
+	blocks         []*holdBlock                // They hold the entries that were opened in the current interval.
+	freeSlots      []atomic.Pointer[holdEntry] // The unused end of the last block.
+	keptBlockCount int                         // The length of blocks after the last removal of empty ones.
 	// aged holds the older entries weakly, so that one that is never closed stops holding back GC once it is unreachable.
 	aged []weak.Pointer[holdEntry]
-	_    [24]byte // Separates the cache lines of shards.
+	_    syncutil.CacheLinePadding
+}
+
+// takeSlot requires the mutex.
+func (s *holderShard) takeSlot() *atomic.Pointer[holdEntry] {
+	if len(s.freeSlots) == 0 {
+		if len(s.blocks) >= max(2*s.keptBlockCount, minPrunedBlockCount) {
+			s.blocks = slices.DeleteFunc(s.blocks, (*holdBlock).isEmpty)
+			s.keptBlockCount = len(s.blocks)
+		}
+		block := new(holdBlock)
+		s.blocks, s.freeSlots = append(s.blocks, block), block[:]
+	}
+	slot := &s.freeSlots[0]
+	s.freeSlots = s.freeSlots[1:]
+	return slot
+}
+
+// visitRecentEntries visits the entries in blocks. It requires the mutex.
+func (s *holderShard) visitRecentEntries(visit func(*holdEntry)) {
+	for _, block := range s.blocks {
+		for index := range block {
+			if entry := block[index].Load(); entry != nil {
+				visit(entry)
+			}
+		}
+	}
 }
 
 // snapshotHolder holds back GC for the open snapshots and transactions of a client, through one hold. Opening and
@@ -129,7 +171,7 @@ type holderShard struct {
 type snapshotHolder struct {
 	meta   *metaclient.Client
 	id     holdID
-	shards [holderShardCount]holderShard
+	shards [syncutil.ShardCount]holderShard
 	tokens tokenHolds
 
 	// updateSlot serializes the requests about the hold, and guards the fields below it.
@@ -160,14 +202,11 @@ func newSnapshotHolder(meta *metaclient.Client, clientName string) *snapshotHold
 }
 
 func (h *snapshotHolder) addEntry(entry *holdEntry, ts kv.Timestamp) {
-	shard := &h.shards[rand.Uint32()%holderShardCount]
-	entry.ts, entry.shard = ts, shard
+	shard := &h.shards[syncutil.GetShardIndex()]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if entry.next = shard.first; entry.next != nil {
-		entry.next.previous = entry
-	}
-	shard.first = entry
+	entry.ts, entry.slot = ts, shard.takeSlot()
+	entry.slot.Store(entry)
 }
 
 func (h *snapshotHolder) getRetention() time.Duration {
@@ -184,32 +223,15 @@ func (h *snapshotHolder) getInterval() time.Duration {
 
 // releaseHold ends the entry. Further calls have no effect.
 func (e *holdEntry) releaseHold() {
-	if e.isReleased.Swap(true) {
-		return
-	}
-	e.shard.mutex.Lock()
-	defer e.shard.mutex.Unlock()
-	if e.isAged {
-		return // visitEntries removes it.
-	}
-	if e.previous != nil {
-		e.previous.next = e.next
-	} else {
-		e.shard.first = e.next
-	}
-	if e.next != nil {
-		e.next.previous = e.previous
-	}
-	e.previous, e.next = nil, nil
+	e.isReleased.Store(true) // visitEntries removes an aged entry.
+	e.slot.Store(nil)
 }
 
 func (h *snapshotHolder) visitEntries(visit func(*holdEntry)) {
 	for i := range h.shards {
 		shard := &h.shards[i]
 		shard.mutex.Lock()
-		for entry := shard.first; entry != nil; entry = entry.next {
-			visit(entry)
-		}
+		shard.visitRecentEntries(visit)
 		shard.aged = slices.DeleteFunc(shard.aged, func(pointer weak.Pointer[holdEntry]) bool {
 			entry := pointer.Value()
 			if entry == nil || entry.isReleased.Load() {
@@ -227,11 +249,11 @@ func (h *snapshotHolder) ageEntries() {
 	for i := range h.shards {
 		shard := &h.shards[i]
 		shard.mutex.Lock()
-		for shard.first != nil {
-			entry := shard.first
-			shard.first, shard.aged = entry.next, append(shard.aged, weak.Make(entry))
-			entry.previous, entry.next, entry.isAged = nil, nil, true
-		}
+		shard.visitRecentEntries(func(entry *holdEntry) {
+			entry.isAged, shard.aged = true, append(shard.aged, weak.Make(entry))
+			entry.slot.Store(nil)
+		})
+		shard.blocks, shard.freeSlots, shard.keptBlockCount = nil, nil, 0
 		shard.mutex.Unlock()
 	}
 }

@@ -2,9 +2,11 @@ package event
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -37,16 +39,21 @@ func GetBucketBound(index int) time.Duration { return firstBucketBound << index 
 
 // LoadMeter counts the calls of a client. Its zero value is ready, and it is safe for concurrent use.
 type LoadMeter struct {
-	calls [CallCount]struct {
-		totalDuration atomic.Uint64
-		bucketCounts  [BucketCount]atomic.Uint64
-		errorCount    atomic.Uint64
+	shards [syncutil.ShardCount]struct {
+		calls [CallCount]callCounters
+		_     syncutil.CacheLinePadding
 	}
+}
+
+type callCounters struct {
+	totalDuration atomic.Uint64
+	bucketCounts  [BucketCount]atomic.Uint64
+	errorCount    atomic.Uint64
 }
 
 // RecordCall counts one call.
 func (m *LoadMeter) RecordCall(call Call, duration time.Duration, hasFailed bool) {
-	counters := &m.calls[call]
+	counters := &m.shards[syncutil.GetShardIndex()].calls[call]
 	counters.bucketCounts[min(bits.Len64(uint64(duration/firstBucketBound)), BucketCount-1)].Add(1)
 	counters.totalDuration.Add(uint64(duration))
 	if hasFailed {
@@ -56,17 +63,30 @@ func (m *LoadMeter) RecordCall(call Call, duration time.Duration, hasFailed bool
 
 // TakeCounts returns the counts since its previous call, for each kind that has any.
 func (m *LoadMeter) TakeCounts() (calls []*pb.CallCounts) {
-	for call := range m.calls {
-		counters, counts := &m.calls[call], &pb.CallCounts{Call: uint32(call)}
-		for index := range counters.bucketCounts {
-			if count := counters.bucketCounts[index].Swap(0); count > 0 {
-				counts.BucketCounts = append(append(counts.BucketCounts, make([]uint64, index-len(counts.BucketCounts))...), count)
+	for call := range CallCount {
+		var bucketCounts [BucketCount]uint64
+		var totalDuration, errorCount uint64
+		usedBucketCount := 0
+		for shardIndex := range m.shards {
+			counters := &m.shards[shardIndex].calls[call]
+			for index := range bucketCounts {
+				if counters.bucketCounts[index].Load() > 0 {
+					bucketCounts[index] += counters.bucketCounts[index].Swap(0)
+					usedBucketCount = max(usedBucketCount, index+1)
+				}
 			}
 		}
-		if len(counts.BucketCounts) > 0 {
-			counts.TotalDurationUs, counts.ErrorCount = counters.totalDuration.Swap(0)/uint64(time.Microsecond), counters.errorCount.Swap(0)
-			calls = append(calls, counts)
+		if usedBucketCount == 0 {
+			continue
 		}
+		for shardIndex := range m.shards {
+			counters := &m.shards[shardIndex].calls[call]
+			totalDuration, errorCount = totalDuration+counters.totalDuration.Swap(0), errorCount+counters.errorCount.Swap(0)
+		}
+		calls = append(calls, &pb.CallCounts{
+			Call: uint32(call), BucketCounts: slices.Clone(bucketCounts[:usedBucketCount]),
+			TotalDurationUs: totalDuration / uint64(time.Microsecond), ErrorCount: errorCount,
+		})
 	}
 	return calls
 }

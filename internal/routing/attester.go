@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -20,6 +21,9 @@ const (
 	overdueTickInterval = 2 * time.Millisecond
 	minOverdueTickCount = 2
 	maxOverdueTickCount = 50
+
+	// queryIndexBitCount covers more queries than fit in a message, and leaves 42 bits for the sequence number of a batch.
+	queryIndexBitCount = 22
 
 	// A sample replaces a latency that is older than maxLatencyAge, instead of moving its average.
 	maxLatencyAge = probeInterval / 2
@@ -38,11 +42,12 @@ type attester struct {
 type queryQueue struct {
 	latency       atomic.Int64 // Moving average, in nanoseconds. It is 0 until the first response.
 	isSuspect     atomic.Bool  // The latest result of a batch is a failure or an overdue wait.
-	hasOpenBatch  atomic.Bool  // It mirrors openBatch != nil.
 	lastQueryTime atomic.Int64 // The attester's time of the latest batch or probe.
+	// openBatch has not been sent, so reads may still join it. It changes under the mutex.
+	openBatch atomic.Pointer[queryBatch]
 
+	_                syncutil.CacheLinePadding // Every read loads the fields above.
 	mutex            sync.Mutex
-	openBatch        *queryBatch // It has not been sent, so reads may still join it.
 	lastSequence     uint64
 	lastResponseTime time.Duration
 }
@@ -91,19 +96,25 @@ func (q *queryQueue) getLatency() time.Duration {
 // addQuery returns a query for v in a batch that has not been sent.
 func (a *attester) addQuery(v *voter, now time.Duration) query {
 	q := &v.store.queries
+	// The position is loaded first: if its batch is still open afterwards, it is sent after this call began.
+	if position, batch := v.queryPosition.Load(), q.openBatch.Load(); batch != nil && position>>queryIndexBitCount == batch.sequence {
+		return query{batch, uint32(position % (1 << queryIndexBitCount))}
+	}
 	q.mutex.Lock()
-	batch, isNew := q.openBatch, q.openBatch == nil
+	batch := q.openBatch.Load()
+	isNew := batch == nil
 	if isNew {
 		q.lastSequence++
 		batch = &queryBatch{attester: a, store: v.store, sequence: q.lastSequence, startTime: now, done: make(chan struct{})}
-		batch.voters, q.openBatch = batch.storage[:0], batch
-		q.hasOpenBatch.Store(true)
+		batch.voters = batch.storage[:0]
+		q.openBatch.Store(batch)
 		q.lastQueryTime.Store(int64(now))
 	}
-	if v.batchSequence != batch.sequence {
-		v.batchSequence, v.queryIndex, batch.voters = batch.sequence, uint32(len(batch.voters)), append(batch.voters, v)
+	if v.queryPosition.Load()>>queryIndexBitCount != batch.sequence {
+		v.queryPosition.Store(batch.sequence<<queryIndexBitCount | uint64(len(batch.voters)))
+		batch.voters = append(batch.voters, v)
 	}
-	added := query{batch, v.queryIndex}
+	added := query{batch, uint32(v.queryPosition.Load() % (1 << queryIndexBitCount))}
 	q.mutex.Unlock()
 	if isNew {
 		batch.scheduleRequest()
@@ -125,8 +136,7 @@ func (b *queryBatch) closeToQueries() {
 	q := &b.store.queries
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.openBatch = nil
-	q.hasOpenBatch.Store(false)
+	q.openBatch.Store(nil)
 }
 
 func (b *queryBatch) buildRequest() transport.Message {

@@ -54,9 +54,9 @@ type voter struct {
 	// the latest probe.
 	rejectionTime atomic.Int64
 
-	// The voter's query is at queryIndex in the batch with batchSequence. The mutex of the store's queue guards both.
-	batchSequence uint64
-	queryIndex    uint32
+	// queryPosition is the sequence number of the voter's last batch, followed by queryIndexBitCount bits with its index there. It
+	// changes under the mutex of the store's queue.
+	queryPosition atomic.Uint64
 }
 
 // readResponse is a pb.GetResponse or a pb.ScanResponse.
@@ -142,7 +142,7 @@ func (v *voter) getCost() time.Duration {
 	switch latency := v.store.queries.getLatency(); {
 	case v.nonce == 0 || v.rejectionTime.Load() != 0:
 		return unusableLatency
-	case latency != unusableLatency && v.store.queries.hasOpenBatch.Load():
+	case latency != unusableLatency && v.store.queries.openBatch.Load() != nil:
 		return latency / 2
 	default:
 		return latency

@@ -10,6 +10,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 type operationKind int
@@ -103,7 +104,7 @@ type recorder struct {
 
 func newRecorder(warmup, duration time.Duration) *recorder {
 	r := &recorder{measureStart: warmup, measureEnd: warmup + duration}
-	r.shards = make([]recorderShard, min(runtime.GOMAXPROCS(0), 16))
+	r.shards = make([]recorderShard, min(2*runtime.GOMAXPROCS(0), syncutil.ShardCount))
 	for index := range r.shards {
 		r.shards[index].run, r.shards[index].second = newRunTally(), newSecondTally()
 	}
@@ -113,13 +114,8 @@ func newRecorder(warmup, duration time.Duration) *recorder {
 
 func (r *recorder) getElapsed() time.Duration { return time.Since(r.startTime) }
 
-func (r *recorder) getShard(workerIndex int) *recorderShard {
-	return &r.shards[workerIndex%len(r.shards)]
-}
-
-func (r *recorder) recordOperation(
-	shard *recorderShard, kind operationKind, arrival, now, latency time.Duration, isSuccess bool,
-) {
+func (r *recorder) recordOperation(kind operationKind, arrival, now, latency time.Duration, isSuccess bool) {
+	shard := &r.shards[syncutil.GetShardIndex()%len(r.shards)]
 	shard.mutex.Lock()
 	if arrival >= r.measureStart {
 		shard.run.recordLatency(kind, latency)

@@ -21,7 +21,6 @@ type worker struct {
 	runner       *runner
 	parent       context.Context
 	cancelParent context.CancelFunc
-	shard        *recorderShard
 	stream       randomStream
 	transfer     transfer
 
@@ -35,7 +34,7 @@ func (r *runner) newWorker(ctx context.Context, index int) *worker {
 	// With one parent for all, thousands of workers would queue on its mutex whenever they renew their contexts.
 	parent, cancelParent := context.WithCancel(ctx)
 	return &worker{
-		runner: r, parent: parent, cancelParent: cancelParent, shard: r.recorder.getShard(index), cancel: func() {},
+		runner: r, parent: parent, cancelParent: cancelParent, cancel: func() {},
 		stream: newRandomStream(^r.generator.seed, uint64(index)),
 	}
 }
@@ -64,7 +63,7 @@ func (w *worker) recordOperation(kind operationKind, arrival time.Duration, err 
 		latency = max(latency, w.runner.config.Timeout)
 		w.runner.failures.addMessage("%s at %.3f s: %v", kind, now.Seconds(), err)
 	}
-	w.runner.recorder.recordOperation(w.shard, kind, arrival, now, latency, err == nil)
+	w.runner.recorder.recordOperation(kind, arrival, now, latency, err == nil)
 }
 
 // runClosedLoopClient alternates one transfer with its share of reads.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -23,10 +24,6 @@ const (
 	minimumSendInterval = 400 * time.Microsecond
 	maxInFlightCount    = 2 * sendsPerRoundTrip
 
-	// waitersPerChannel bounds the callers that wait on one channel. Each locks that channel when it wakes, and hundreds that wake
-	// together on many processors would sleep on that lock.
-	waitersPerChannel = 8
-
 	timestampTimeout = 750 * time.Millisecond // Plus four round trips.
 )
 
@@ -36,9 +33,9 @@ type timestampBatch struct {
 	extraCount  uint32    // The last timestamps, which go to prefetchedBlock.
 	requestTime time.Time // When the batch left the queue. Set only with extraCount.
 	waiterCount int
-	done        chan struct{}   // Closed after firstTS or err is set.
-	signals     []chan struct{} // Closed with done, for the waiters beyond the first waitersPerChannel.
-	joinCount   int
+	done        chan struct{} // Closed after firstTS or err is set.
+	isDone      atomic.Bool   // Set with done. Reading it takes no lock.
+	groups      batchGroups
 	firstTS     kv.Timestamp
 	err         error
 	relayed     []relayedRequest // Constant once the batch has left the queue.
@@ -63,6 +60,8 @@ type timestampBatcher struct {
 	wasLastSendCostly bool
 	relayedCount      int // Requests of other callers in queue and inFlight.
 
+	_             syncutil.CacheLinePadding
+	openGroups    openGroups
 	roundTripTime atomic.Int64 // Moving average, in nanoseconds.
 	highestTS     atomic.Uint64
 }
@@ -81,39 +80,50 @@ func (c *Client) GetTimestamps(ctx context.Context, count int) (kv.Timestamp, er
 		return 0, retry.NewError(ctx, "get a timestamp", nil)
 	}
 	defer c.recordOracleWait(ctx, c.leader.Load(), c.pool.Events.ReadClock())
+	batch, offset, group := c.addWaiter(ctx, uint32(count))
+	if batch == nil {
+		return 0, ErrClosed
+	}
+	if group != nil {
+		<-group.woken
+	}
+	if !batch.isDone.Load() {
+		select {
+		case <-batch.done:
+		case <-ctx.Done():
+			return 0, retry.NewError(ctx, "get a timestamp", c.batcher.abandonBatch(batch))
+		}
+	}
+	if batch.err != nil {
+		return 0, batch.err
+	}
+	return batch.firstTS + kv.Timestamp(offset), nil
+}
+
+// addWaiter adds count timestamps to a batch that has not been sent, and returns their offset in it and the caller's group, if
+// any. batch is nil if the client is closed.
+func (c *Client) addWaiter(ctx context.Context, count uint32) (batch *timestampBatch, offset uint32, group *waiterGroup) {
 	b := &c.batcher
+	if count == 1 {
+		if group, offset = b.joinGroup(ctx); group != nil {
+			return group.batch, offset, group
+		}
+	}
 	b.mutex.Lock()
 	if b.isClosed {
 		b.mutex.Unlock()
-		return 0, ErrClosed
+		return nil, 0, nil
 	}
-	batch, offset := b.joinBatch(uint32(count))
-	done := batch.addWaiter()
-	c.sendIfNewAndUnlock(offset)
-
-	select {
-	case <-done:
-		if batch.err != nil {
-			return 0, batch.err
+	if count == 1 {
+		if group = b.addGroup(ctx); group != nil {
+			b.mutex.Unlock()
+			return group.batch, group.firstOffset, group
 		}
-		return batch.firstTS + kv.Timestamp(offset), nil
-	case <-ctx.Done():
-		return 0, retry.NewError(ctx, "get a timestamp", b.abandonBatch(batch))
 	}
-}
-
-// addWaiter returns a channel that is closed with batch.done. The caller holds the batcher's mutex, and batch is in the queue.
-func (batch *timestampBatch) addWaiter() <-chan struct{} {
-	index := batch.joinCount / waitersPerChannel
+	batch, offset = b.joinBatch(count)
 	batch.waiterCount++
-	batch.joinCount++
-	if index == 0 {
-		return batch.done
-	}
-	if index > len(batch.signals) {
-		batch.signals = append(batch.signals, make(chan struct{}))
-	}
-	return batch.signals[index-1]
+	c.sendIfNewAndUnlock(offset)
+	return batch, offset, nil
 }
 
 func validateCount(count int) error {
@@ -174,6 +184,7 @@ func (c *Client) sendNextAndUnlock() {
 	}
 	batch := b.queue[0]
 	b.queue = slices.Delete(b.queue, 0, 1)
+	batch.sealGroups()
 	b.prefetched.extendBatch(batch, now)
 	b.inFlight = append(b.inFlight, batch)
 	b.planner.recordSend(now.Sub(b.lastSendTime))
@@ -253,10 +264,9 @@ func (b *timestampBatcher) setResult(batch *timestampBatch, err error) {
 }
 
 func (batch *timestampBatch) wakeWaiters(directive *pb.OracleDirective) {
+	batch.isDone.Store(true)
 	close(batch.done)
-	for _, signal := range batch.signals {
-		close(signal)
-	}
+	batch.groups.wakeMembers()
 	for _, request := range batch.relayed {
 		request.sendReply(batch, directive)
 	}

@@ -100,3 +100,13 @@ func ResetResponse(response any) {
 func WrapContextError(ctx context.Context, coded *pb.Error) error {
 	return &Error{contextError: ctx.Err(), coded: coded}
 }
+
+// MaxCancellationDelay is the time for which a wait of a busy client may ignore its context. A select on a context costs several
+// cache misses and often an allocation, and nearly every wait ends sooner.
+const MaxCancellationDelay = 50 * time.Millisecond
+
+// CanDelayCancellation reports whether a wait may ignore ctx for MaxCancellationDelay without passing its deadline.
+func CanDelayCancellation(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return !hasDeadline || time.Until(deadline) > 2*MaxCancellationDelay
+}

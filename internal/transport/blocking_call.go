@@ -2,15 +2,23 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/syncutil"
 )
 
 // Hundreds of callers wake together when their timestamps arrive, and then call the same few peers. They would spin and sleep on
 // a Peer's mutex. Each instead pushes its call onto a lock-free stack, and the caller that found the stack empty queues the frames
 // of all. See journal/transaction-cpu.md.
+
+// minBusyCallCount is the number of pending calls from which the reads of a Peer first wait without a select on their contexts. The
+// second sweep, within retry.MaxCancellationDelay, wakes those that are still pending with errStillPending.
+const minBusyCallCount = 32
+
+var errStillPending = errors.New("the call is still pending")
 
 // blockingCall is one Peer.Call to a remote server.
 type blockingCall struct {
@@ -47,7 +55,7 @@ type blockingCallPool struct{ pool syncutil.Pool[blockingCall] }
 func (p *blockingCallPool) acquireCall() *blockingCall {
 	call := p.pool.Get()
 	if call.waiter == nil {
-		call.waiter = make(chan callResult, 1)
+		call.waiter = make(chan callResult, 2) // For errStillPending and the result.
 	}
 	return call
 }
@@ -66,10 +74,17 @@ func (p *Peer) callRemote(ctx context.Context, method Method, request, response 
 	call := p.pool.blockingCalls.acquireCall()
 	defer p.pool.blockingCalls.releaseCall(call)
 	call.method, call.timeout, call.request, call.size = method, timeout, request, size
+	delaysSelect := (method == MethodGet || method == MethodScan) && timeout > 0 && p.isBusy.Load() && retry.CanDelayCancellation(ctx)
+	call.needsWakeup = delaysSelect
 	if p.unqueuedCalls.pushCall(call) {
 		p.callerMutex.Lock()
 		p.queueStackedCalls()
 		p.callerMutex.Unlock()
+	}
+	if delaysSelect {
+		if result := <-call.waiter; result.err != errStillPending { //nolint:errorlint // Never wrapped.
+			return result.decodeInto(response)
+		}
 	}
 	canceled := ctx.Done()
 	if canceled == nil {

@@ -37,20 +37,29 @@ func (r callResult) decodeInto(response Message) error {
 
 // pendingCall waits for a reply, through waiter, done or receiveResult. Whoever removes it from the table completes it.
 type pendingCall struct {
-	id       uint64 // Zero in a free slot.
-	method   Method
-	isLocal  bool // Served by the local Server, and so independent of the connection.
-	timeout  time.Duration
-	deadline time.Time // Set by the first sweep, so that starting a call reads no clock.
-	waiter   chan callResult
-	response Message
-	done     func(error)
+	id          uint64 // Zero in a free slot.
+	method      Method
+	isLocal     bool // Served by the local Server, and so independent of the connection.
+	needsWakeup bool // The caller does not observe its context until waiter receives errStillPending.
+	timeout     time.Duration
+	deadline    time.Time // Set by the first sweep, so that starting a call reads no clock.
+	waiter      chan callResult
+	response    Message
+	done        func(error)
 
 	receiveResult func(callResult)
 
 	// See Peer.checkTimeoutLocked.
 	pingID      uint64 // The ping whose pong the call awaits, or 0.
 	isDelivered bool
+}
+
+// wakeIfLate precedes the check of the timeout in each sweep. The call must be in the table, so that its result follows the wake-up.
+func (c *pendingCall) wakeIfLate() {
+	if c.needsWakeup && !c.deadline.IsZero() {
+		c.needsWakeup = false
+		c.waiter <- callResult{err: errStillPending}
+	}
 }
 
 func (c *pendingCall) deliverResult(result callResult) {

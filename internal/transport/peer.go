@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -29,12 +30,15 @@ type Peer struct {
 	failure       atomic.Pointer[connectionFailure] // Changed under mutex.
 	proxy         atomic.Pointer[Peer]              // Not nil only while failure is not.
 	probedProxies sync.Map                          // The keys are the proxies with a probe in flight.
+	isBusy        atomic.Bool                       // The last sweep found at least minBusyCallCount pending calls.
 
+	_ syncutil.CacheLinePadding // Every call reads the fields above, and writes those below.
 	// callerMutex precedes mutex for callers, of which thousands may wait. The reader needs mutex for every reply, and
 	// would otherwise get one turn in a thousand just when the replies are overdue.
 	callerMutex   sync.Mutex
 	unqueuedCalls callStack
 
+	_                      syncutil.CacheLinePadding
 	mutex                  sync.Mutex
 	connection             *clientConnection
 	downError              error

@@ -18,6 +18,7 @@ func (p *Peer) sweepCalls() bool {
 	p.mutex.Lock()
 	expired := p.calls.removeCalls(func(call *pendingCall) bool {
 		hasRemoteCalls = hasRemoteCalls || !call.isLocal
+		call.wakeIfLate()
 		isExpired := call.timeout > 0 && p.checkTimeoutLocked(call, now)
 		needsPing = needsPing || call.pingID > p.lastPingID
 		return isExpired
@@ -33,6 +34,7 @@ func (p *Peer) sweepCalls() bool {
 	if p.isSweeping = isSweeping; !isSweeping {
 		p.remainingReportSweeps = 0
 	}
+	p.isBusy.Store(p.calls.getCount() >= minBusyCallCount)
 	p.mutex.Unlock()
 
 	for _, call := range expired {

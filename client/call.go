@@ -50,6 +50,9 @@ func (c *Client) startCall(ctx context.Context, kind event.Call, isNewWork bool)
 }
 
 func (c *Client) admitCall(ctx context.Context, ticket callTicket) error {
+	if c.limiter.TryAdmitCall() {
+		return nil
+	}
 	err := c.limiter.AdmitCall(ctx)
 	if errors.Is(err, admission.ErrRejected) {
 		return errRejected // Recording the delay of each rejection would take a sixth of an overloaded client's CPU time.
@@ -79,9 +82,9 @@ func (t callTicket) finishCall(err error) {
 		t.client.limiter.FinishCall()
 	}
 	events := t.client.connection.Pool.Events
-	duration := time.Duration(events.ReadClock() - t.start)
-	t.client.connection.Meta.Load.RecordCall(t.kind, duration, err != nil)
-	if t.trace != nil && t.kind != event.CallBulk {
+	now := events.ReadClock()
+	t.client.connection.Meta.Load.RecordCall(t.kind, time.Duration(now-t.start), err != nil)
+	if t.trace != nil && t.kind != event.CallBulk && events.IsSlow(t.start, now) {
 		events.FinishTrace(t.trace, t.kind.String())
 	}
 }

@@ -45,11 +45,12 @@ type Snapshot struct {
 
 // OpenSnapshot returns a snapshot that shows every transaction that was acknowledged before this call.
 func (c *Client) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
+	priority := c.getSnapshotPriority(ctx) // After the wait, ctx would be in another processor's cache.
 	ts, err := c.fetchStartTimestamp(ctx, true)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{client: c, priority: c.getSnapshotPriority(ctx)}
+	snapshot := &Snapshot{client: c, priority: priority}
 	c.holder.addEntry(&snapshot.hold, ts)
 	return snapshot, nil
 }

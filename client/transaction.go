@@ -43,11 +43,12 @@ func (c *Client) BeginTransaction(ctx context.Context) (*Transaction, error) {
 }
 
 func (c *Client) beginTransaction(ctx context.Context, isNewWork bool) (*Transaction, error) {
+	priority := c.getSnapshotPriority(ctx)
 	ts, err := c.fetchStartTimestamp(ctx, isNewWork)
 	if err != nil {
 		return nil, err
 	}
-	transaction := &Transaction{snapshot: Snapshot{client: c, isTransaction: true, priority: c.getSnapshotPriority(ctx)}}
+	transaction := &Transaction{snapshot: Snapshot{client: c, isTransaction: true, priority: priority}}
 	c.holder.addEntry(&transaction.snapshot.hold, ts)
 	return transaction, nil
 }

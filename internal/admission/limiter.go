@@ -104,11 +104,19 @@ func (l *Limiter) Close() {
 	l.startWaiters()
 }
 
+// TryAdmitCall is AdmitCall without the wait. It reports whether the call has started.
+func (l *Limiter) TryAdmitCall() bool {
+	hasRoom := l.hasRoom()
+	if hasRoom {
+		l.addCall(admissionUnit + 1)
+	}
+	return hasRoom
+}
+
 // AdmitCall waits until new work may start. After a nil error the caller must call FinishCall.
 func (l *Limiter) AdmitCall(ctx context.Context) error {
 	switch {
-	case l.hasRoom():
-		l.addCall(admissionUnit + 1)
+	case l.TryAdmitCall():
 	case l.isQueueTooLong(ctx):
 		l.recordLateCall()
 		l.rejectionDelay.wait(ctx)

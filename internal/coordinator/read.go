@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -35,13 +36,22 @@ func (c *Coordinator) GetNewestValue(ctx context.Context, currentTS kv.Timestamp
 	return c.readKey(ctx, currentTS, key, true)
 }
 
+// keyRead holds both messages of a read of one key, and the backing arrays of their repeated fields.
+type keyRead struct {
+	request      pb.GetRequest
+	response     pb.GetResponse
+	keys, values [1][]byte
+}
+
+// keyReadPool holds zero values.
+var keyReadPool syncutil.Pool[keyRead]
+
 func (c *Coordinator) readKey(ctx context.Context, readTS kv.Timestamp, key []byte, skipsPush bool) ([]byte, bool, error) {
-	// One allocation holds both messages and the backing arrays of their repeated fields.
-	read := &struct {
-		request      pb.GetRequest
-		response     pb.GetResponse
-		keys, values [1][]byte
-	}{}
+	read := keyReadPool.Get()
+	defer func() { // CallKey uses neither message after it returns.
+		*read = keyRead{}
+		keyReadPool.Put(read)
+	}()
 	read.keys[0], read.request.SkipsPush, read.request.IsLowPriority = key, skipsPush, admission.IsLowPriority(ctx)
 	read.request.ReadTs, read.request.Keys, read.response.Values = readTS, read.keys[:], read.values[:0]
 	read.request.IsRestore = hasRestoreAccess(ctx)

@@ -116,8 +116,8 @@ func (t *Trace) addWait(added Stage) bool {
 func compareStages(a, b Stage) int { return cmp.Compare(b.Duration, a.Duration) }
 
 // IsWaitLong reports whether a wait from start until now can be part of a slow call. A caller may omit RecordWait otherwise.
-func (r *Recorder) IsWaitLong(start Instant) bool {
-	return time.Duration(r.ReadClock()-start) >= r.getThreshold()/minWaitDivisor
+func (r *Recorder) IsWaitLong(start, now Instant) bool {
+	return time.Duration(now-start) >= r.getThreshold()/minWaitDivisor
 }
 
 // RecordFailure notes in the Trace of ctx, if any, that the call will retry a request. node is the zero value if it is not at
@@ -136,7 +136,7 @@ func RecordFailure(ctx context.Context, node Node) {
 func (r *Recorder) RecordWait(ctx context.Context, name string, node Node, start Instant) {
 	now := r.ReadClock()
 	duration := time.Duration(now - start)
-	if duration < r.getThreshold()/minWaitDivisor {
+	if !r.IsWaitLong(start, now) {
 		return
 	}
 	stage := Stage{name, node, duration - r.pauses.getPausedTime(start, now)}

@@ -43,10 +43,11 @@ func (r *Router) startWait(target *node, method transport.Method, request transp
 
 // recordWait records the end of an attempt with the result err.
 func (r *Router) recordWait(ctx context.Context, wait attemptWait, err error) {
-	if err == nil && !r.pool.Events.IsWaitLong(wait.start) {
+	stage, now := getStage(wait.method), r.pool.Events.ReadClock()
+	// A read that succeeds is a call of its own, or the end of its retries.
+	if err == nil && (!r.pool.Events.IsWaitLong(wait.start, now) || stage == event.StageRead && !r.pool.Events.IsSlow(wait.start, now)) {
 		return
 	}
-	stage := getStage(wait.method)
 	if stage == "" || wait.isBulk || admission.IsLowPriority(ctx) {
 		return
 	}

@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
 )
 
 // A canceled caller may find its call still unqueued, and reuses its memory at once.
@@ -29,6 +33,43 @@ func TestConcurrentCallsGetTheirOwnRepliesBesideCancellations(t *testing.T) {
 				}
 			})
 		}
+		callers.Wait()
+	})
+}
+
+func TestReadsOfABusyPeerObserveTheirContextsAndGetLateReplies(t *testing.T) {
+	const shortTimeout, longTimeout = retry.MaxCancellationDelay / 5, 4 * retry.MaxCancellationDelay
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		transport.Handle(f.server, transport.MethodScan, rawHandler{Serve: func(ctx context.Context, request, response *rawMessage) error {
+			time.Sleep(2 * longTimeout)
+			return serveEcho(ctx, request, response)
+		}})
+		for range 100 {
+			startCall(f.peer, methodBlock, nil)
+		}
+		time.Sleep(retry.MaxCancellationDelay)
+
+		var callers sync.WaitGroup
+		startTime := time.Now()
+		startRead := func(ctx context.Context, expected error, maxDuration time.Duration) {
+			callers.Go(func() {
+				response := new(rawMessage)
+				err := f.peer.Call(ctx, transport.MethodScan, &rawMessage{data: []byte("row")}, response, time.Minute)
+				if !errors.Is(err, expected) || err == nil && string(response.data) != "row" || time.Since(startTime) > maxDuration {
+					t.Errorf("response=%q err=%v after %v: expected %v within %v", response.data, err, time.Since(startTime), expected, maxDuration)
+				}
+			})
+		}
+		startRead(t.Context(), nil, 3*longTimeout)
+		for _, timeout := range []time.Duration{shortTimeout, longTimeout} {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			startRead(ctx, context.DeadlineExceeded, timeout)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		startRead(ctx, context.Canceled, retry.MaxCancellationDelay)
+		time.Sleep(time.Millisecond)
+		cancel()
 		callers.Wait()
 	})
 }

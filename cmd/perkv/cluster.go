@@ -30,7 +30,7 @@ type clusterStartCommand struct {
 	settingsFlags
 	MemoryLimit    byteSize      `placeholder:"SIZE" help:"Of each store. Default: an equal share of half the memory."`
 	MetaMaxProcs   int           `placeholder:"COUNT" help:"GOMAXPROCS of each meta member. Default: 2 to 4."`
-	StoreMaxProcs  int           `placeholder:"COUNT" help:"GOMAXPROCS of each store. Default: its share of the cores, plus 1."`
+	StoreMaxProcs  int           `placeholder:"COUNT" help:"GOMAXPROCS of each store. Default: about its share of the cores."`
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"2m" help:"Limit on the wait for the cluster to serve."`
 	Gateway        bool          `default:"true" negatable:"" help:"Also run a gateway, on the next port."`

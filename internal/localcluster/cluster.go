@@ -51,7 +51,7 @@ type Options struct {
 	CertsDirectory        string
 	StoreMemoryLimit      int64    // 0 divides half of the machine's memory among the stores.
 	MetaMaxProcs          int      // 0 selects 2 to 4, depending on the core count.
-	StoreMaxProcs         int      // 0 selects an equal share of the cores, plus one.
+	StoreMaxProcs         int      // 0 selects about an equal share of the cores.
 	ServiceRoles          []string // Services to add if the cluster lacks them.
 }
 
@@ -191,11 +191,12 @@ func planCluster(options Options) (*Cluster, error) {
 	for index := range nodeCount {
 		role, number := RoleMeta, index+1
 		memoryLimit := max(min(memorySize/16, metaMemoryLimit), minMemoryLimit)
-		maxProcs := cmp.Or(options.MetaMaxProcs, min(max(coreCount/8, 2), 4))
+		maxProcs := cmp.Or(options.MetaMaxProcs, max(min(coreCount/8, options.StoreCount/8, 4), 2))
 		if index >= options.MetaCount {
 			role, number = RoleStore, number-options.MetaCount
-			// Threads beyond a store's share of the cores only spin and migrate.
-			maxProcs = cmp.Or(options.StoreMaxProcs, max(coreCount/options.StoreCount+1, 2))
+			// Threads beyond a store's share of the cores only spin and migrate. A large machine also runs the clients.
+			share := coreCount / options.StoreCount
+			maxProcs = cmp.Or(options.StoreMaxProcs, max(min(share+1, 3*share/4+2), 2))
 			memoryLimit = cmp.Or(options.StoreMemoryLimit, max(memorySize/2/int64(options.StoreCount), minMemoryLimit))
 		}
 		name := role + "-" + strconv.Itoa(number)

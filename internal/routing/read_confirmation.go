@@ -75,7 +75,7 @@ type readConfirmation struct {
 }
 
 // startConfirmation precedes each attempt of call on route. It has no effect unless call is a read that stores do not pace. A paced
-// read takes longer than the leader's confirmation, which it overlaps. A leader in this process is as near to its followers as the caller.
+// read takes longer than the leader's confirmation, which it overlaps.
 func (r *Router) startConfirmation(call *Call, route *Route) {
 	var listID *uint64
 	var isConfirmedByCaller *bool
@@ -95,7 +95,7 @@ func (r *Router) startConfirmation(call *Call, route *Route) {
 	*confirmation, *listID = readConfirmation{isLeftToLeader: confirmation.isLeftToLeader}, kv.UnknownVoterListID
 	if list != nil {
 		*listID = list.id
-		confirmation.isOffered = !confirmation.isLeftToLeader && !route.isLocal() && r.queryFollowers(confirmation, list)
+		confirmation.isOffered = !confirmation.isLeftToLeader && !route.prefersLeaderConfirmation() && r.queryFollowers(confirmation, list)
 	}
 	*isConfirmedByCaller = confirmation.isOffered
 }

@@ -50,6 +50,13 @@ func (r *Route) isLocal() bool {
 	return endpoint != nil && endpoint.peer.IsLocal()
 }
 
+// prefersLeaderConfirmation reports whether a read gains nothing from its caller's attestations. A leader in this process is as near to
+// its followers as the caller. Behind a backlog, one confirmation of the leader serves many reads, whose responses then share a write.
+func (r *Route) prefersLeaderConfirmation() bool {
+	endpoint := r.target.Load().endpoint.Load()
+	return endpoint != nil && (endpoint.peer.IsLocal() || endpoint.peer.IsBacklogged())
+}
+
 // listAddresses returns the known addresses of the replicas.
 func (r *Route) listAddresses() (addresses []string) {
 	for _, replica := range r.replicas {

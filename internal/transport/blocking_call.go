@@ -20,6 +20,20 @@ const minBusyCallCount = 32
 
 var errStillPending = errors.New("the call is still pending")
 
+// minBackloggedCallCount is more calls than a fast network holds, so they mostly wait in the queues of the two processes.
+const minBackloggedCallCount = 256
+
+// IsBacklogged reports whether the last sweep found hundreds of pending calls on a TCP connection that is not paced. A round trip of
+// the network is then a small part of their latency.
+func (p *Peer) IsBacklogged() bool { return p.isBacklogged.Load() }
+
+// updateLoadLocked runs in each sweep.
+func (p *Peer) updateLoadLocked() {
+	count, c := p.calls.getCount(), p.connection
+	p.isBusy.Store(count >= minBusyCallCount)
+	p.isBacklogged.Store(count >= minBackloggedCallCount && c != nil && c.abort != nil && c.queue.pacer == nil && c.getRoundTrip() > 0)
+}
+
 // blockingCall is one Peer.Call to a remote server.
 type blockingCall struct {
 	pendingCall

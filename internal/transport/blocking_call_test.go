@@ -73,3 +73,22 @@ func TestReadsOfABusyPeerObserveTheirContextsAndGetLateReplies(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestPeerIsBackloggedOnlyWithManyCallsOnAFastTCPConnection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireBacklog := func(expected bool, state string) {
+			t.Helper()
+			if time.Sleep(retry.MaxCancellationDelay); f.peer.IsBacklogged() != expected {
+				t.Errorf("is_backlogged=%t %s: expected %t", !expected, state, expected)
+			}
+		}
+		for range 300 {
+			startCall(f.peer, methodBlock, nil)
+		}
+		requireBacklog(false, "without the kernel's round trip")
+		f.peer.SetRoundTrip(100 * time.Microsecond)
+		requireBacklog(true, "with 300 calls")
+		f.server.Close()
+		requireBacklog(false, "after the calls have ended")
+	})
+}

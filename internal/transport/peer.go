@@ -31,6 +31,7 @@ type Peer struct {
 	proxy         atomic.Pointer[Peer]              // Not nil only while failure is not.
 	probedProxies sync.Map                          // The keys are the proxies with a probe in flight.
 	isBusy        atomic.Bool                       // The last sweep found at least minBusyCallCount pending calls.
+	isBacklogged  atomic.Bool                       // See IsBacklogged.
 
 	_ syncutil.CacheLinePadding // Every call reads the fields above, and writes those below.
 	// callerMutex precedes mutex for callers, of which thousands may wait. The reader needs mutex for every reply, and

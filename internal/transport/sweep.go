@@ -34,7 +34,7 @@ func (p *Peer) sweepCalls() bool {
 	if p.isSweeping = isSweeping; !isSweeping {
 		p.remainingReportSweeps = 0
 	}
-	p.isBusy.Store(p.calls.getCount() >= minBusyCallCount)
+	p.updateLoadLocked()
 	p.mutex.Unlock()
 
 	for _, call := range expired {

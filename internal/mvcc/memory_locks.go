@@ -169,27 +169,44 @@ func (r *Range) StartTerm(term uint64) {
 	}
 	t.memoryTerm = term
 	for _, entry := range t.memoryTree.Items() {
-		for lock := entry.lock; lock != nil; lock = lock.successor {
+		for lock := entry.lock; lock != nil; {
+			successor := t.successors[lock]
 			t.removeMemoryLock(lock)
+			lock = successor
 		}
 	}
 }
 
 // removeMemoryLock has no effect if StartTerm has removed lock. The caller holds the mutex.
 func (t *lockTable) removeMemoryLock(lock *Lock) {
-	entry, _ := t.memoryTree.Delete(newLockEntry(lock.Key, nil))
-	oldest := entry.lock
-	for link := &oldest; *link != nil; link = &(*link).successor {
-		if *link == lock {
-			*link = lock.successor
-			t.filter.getCounter(lock.keyHash).Add(-1)
-			lock.notifyWatchers()
-			break
+	oldest, _ := t.memoryTree.Delete(newLockEntry(lock.Key, nil))
+	successor := t.successors[lock]
+	switch {
+	case oldest.lock == nil:
+		return
+	case oldest.lock != lock:
+		t.memoryTree.Set(oldest)
+		predecessor := t.findPredecessor(oldest.lock, lock)
+		if predecessor == nil {
+			return
 		}
+		if delete(t.successors, predecessor); successor != nil {
+			t.successors[predecessor] = successor
+		}
+	case successor != nil:
+		t.memoryTree.Set(newLockEntry(successor.Key, successor))
 	}
-	if oldest != nil {
-		t.memoryTree.Set(newLockEntry(oldest.Key, oldest))
+	delete(t.successors, lock)
+	t.filter.getCounter(lock.keyHash).Add(-1)
+	lock.notifyWatchers()
+}
+
+// findPredecessor returns the memory lock from oldest on whose successor is lock, or nil. If lock is nil, that is the newest one.
+func (t *lockTable) findPredecessor(oldest, lock *Lock) *Lock {
+	for oldest != nil && t.successors[oldest] != lock {
+		oldest = t.successors[oldest]
 	}
+	return oldest
 }
 
 func (t *lockTable) addMemoryLocks(locks []Lock, queuedKey []byte, term uint64) error {
@@ -211,11 +228,10 @@ func (t *lockTable) addMemoryLocks(locks []Lock, queuedKey []byte, term uint64) 
 			panic("two one-phase commits hold a memory lock on a key that is not queued: expected the latch to exclude that")
 		}
 		t.memoryTree.Set(oldest)
-		newest := oldest.lock
-		for newest.successor != nil {
-			newest = newest.successor
+		if t.successors == nil {
+			t.successors = map[*Lock]*Lock{}
 		}
-		newest.successor = lock
+		t.successors[t.findPredecessor(oldest.lock, nil)] = lock
 	}
 	return nil
 }
@@ -225,7 +241,7 @@ func (r *Range) CountMemoryLocks(key []byte) (count int) {
 	r.locks.mutex.Lock()
 	defer r.locks.mutex.Unlock()
 	entry, _ := r.locks.memoryTree.Get(newLockEntry(key, nil))
-	for lock := entry.lock; lock != nil; lock = lock.successor {
+	for lock := entry.lock; lock != nil; lock = r.locks.successors[lock] {
 		count++
 	}
 	return count

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -87,6 +89,29 @@ func TestOnlyASecondaryIsReadBeforeItsResolutionIsApplied(t *testing.T) {
 	for key, expected := range map[string]string{"primary": "", "secondary": "new"} {
 		if value, _, isHit := f.GetCachedValue([]byte(key), 30, nil); string(value) != expected || isHit != (expected != "") {
 			t.Errorf("key=%q has value=%q and is_hit=%t: expected %q", key, value, isHit, expected)
+		}
+	}
+}
+
+func TestQueuedKeyShowsItsOldestMemoryLock(t *testing.T) {
+	for _, releaseOrder := range [][]int{{0, 1, 2}, {1, 0, 2}, {2, 1, 0}, {1, 2, 0}} {
+		f, key := newFixture(t), []byte("hot")
+		var commands [3]Effects
+		for index := range commands {
+			request := newPrewrite(kv.Timestamp(10+index), newPut(fmt.Sprint("primary", index), ""), newPut("hot", ""))
+			request.IsLeaderTimed = true
+			requireNoError(t, f.EvaluateOnePhaseCommits(&commands[index], []OnePhaseCommit{{Request: request}}, key, 1, 21,
+				func(*Lock) (kv.Timestamp, error) { return kv.Timestamp(30 + index), nil }))
+		}
+		for count, index := range releaseOrder {
+			expected := kv.Timestamp(10 + slices.Min(releaseOrder[count:]))
+			if lock := f.GetLock(key); lock == nil || lock.StartTS != expected || f.CountMemoryLocks(key) != len(commands)-count {
+				t.Fatalf("release_order=%v: lock=%v after %d releases: expected start_ts=%d", releaseOrder, lock, count, expected)
+			}
+			f.ReleaseMemoryLocks(&commands[index])
+		}
+		if count := f.locks.filter.getCounter(hashKey(key)).Load(); count != 0 || len(f.locks.successors) != 0 || f.GetLock(key) != nil {
+			t.Errorf("release_order=%v: filter_count=%d successors=%v: expected no lock", releaseOrder, count, f.locks.successors)
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (r *backlogReader) sendEntries(f *follower, read *wal.EntryRead) {
 		r.entries = entries
 		for previousCount := 0; len(r.entries) > 0 && len(r.entries) != previousCount; {
 			previousCount = len(r.entries)
-			g.stepRaft(g.loop.convertToRaft(&response))
+			g.stepRaft(&response)
 		}
 	}
 	r.entries, r.isSending = nil, false

@@ -60,7 +60,7 @@ func TestBacklogReadsOfTwoFollowersDoNotRequestEachOther(t *testing.T) {
 		c.inspectGroup(1, 1, func(g *Group) {
 			fourth, fifth := g.leader.followers[2], g.leader.followers[3]
 			fourthIndex := fourth.match + 1
-			g.raft.ReportUnreachable(fourth.replicaID)
+			g.ensureRaft().ReportUnreachable(fourth.replicaID)
 			g.raft.ReportUnreachable(fifth.replicaID)
 			// This is the state of a new leader, which knows no match.
 			fourth.match, fourth.round = 0, catchUpRound{endIndex: fourthIndex, isUnanswered: true}

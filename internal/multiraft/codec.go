@@ -230,17 +230,24 @@ func (d *decoder) readEntries(m *message, count int) {
 	previousTerm := m.logTerm
 	m.entries = make([]*raftpb.Entry, 0, min(count, maxDeferredEntryCount))
 	for i := 0; i < count && d.err == nil; i++ {
-		e := &struct {
-			term, index uint64
-			kind        raftpb.EntryType
-			entry       raftpb.Entry
-		}{term: d.readVarint(), index: m.index + 1 + uint64(i), kind: raftpb.EntryType(d.readVarint())}
-		e.entry = raftpb.Entry{Term: &e.term, Index: &e.index, Type: &e.kind, Data: d.readBytes()}
-		if e.term < previousTerm || e.term > m.term || !isValidEntry(&e.entry) {
+		term, kind := d.readVarint(), raftpb.EntryType(d.readVarint())
+		entry := newEntry(term, m.index+1+uint64(i), kind, d.readBytes())
+		if term < previousTerm || term > m.term || !isValidEntry(entry) {
 			d.rejectInput()
 		}
-		previousTerm, m.entries = e.term, append(m.entries, &e.entry)
+		previousTerm, m.entries = term, append(m.entries, entry)
 	}
+}
+
+// newEntry allocates an entry together with the values of its fields.
+func newEntry(term, index uint64, kind raftpb.EntryType, data []byte) *raftpb.Entry {
+	e := &struct {
+		term, index uint64
+		kind        raftpb.EntryType
+		entry       raftpb.Entry
+	}{term: term, index: index, kind: kind}
+	e.entry = raftpb.Entry{Term: &e.term, Index: &e.index, Type: &e.kind, Data: data}
+	return &e.entry
 }
 
 func isValidEntry(entry *raftpb.Entry) bool {

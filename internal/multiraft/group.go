@@ -41,7 +41,7 @@ type Group struct {
 
 	// Only the loop's goroutine uses the remaining fields.
 	log          *wal.GroupLog
-	raft         *raft.RawNode // Nil while a follower bypasses it. See ensureRaft.
+	raft         *raft.RawNode // Nil during a bypass. See ensureRaft.
 	stateMachine StateMachine  // Nil while the replica is uninitialized: it votes and appends, but applies nothing.
 	membership   *pb.Membership
 	members      []kv.ReplicaID

@@ -150,7 +150,7 @@ func (g *Group) finishSnapshot(f *follower, err error) {
 		f.isUninitialized = false
 		f.requestHeartbeat()
 		g.handleMessage(&message{kind: raftpb.MsgAppResp, from: f.replicaID, to: g.replicaID, term: g.term, index: index})
-		g.raft.ReportSnapshot(f.replicaID, raft.SnapshotFailure) // If the log has moved on, Raft probes again.
+		g.ensureRaft().ReportSnapshot(f.replicaID, raft.SnapshotFailure) // If the log has moved on, Raft probes again.
 	}
 }
 
@@ -216,7 +216,7 @@ func sendSnapshotStep(
 
 // listPausedFollowers returns the followers for which Raft has requested a snapshot.
 func (g *Group) listPausedFollowers() (replicaIDs []kv.ReplicaID) {
-	g.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+	g.ensureRaft().WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progress.State == tracker.StateSnapshot {
 			replicaIDs = append(replicaIDs, replicaID)
 		}

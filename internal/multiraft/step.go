@@ -115,11 +115,13 @@ func (g *Group) handleMessage(m *message) {
 		g.election.leaderIncarnation = m.incarnation
 		g.recordLeaderCommit(m)
 	}
-	if g.bypassRaft(m, needsReply) {
-		return
+	switch {
+	case g.raft == nil && g.isLeader() && m.kind == raftpb.MsgAppResp && m.term == g.term && !m.reject:
+		g.commitAcknowledgedEntries()
+	case !g.bypassLeaderMessage(m, needsReply):
+		g.needsReply = g.needsReply || needsReply
+		g.stepRaft(m)
 	}
-	g.needsReply = g.needsReply || needsReply
-	g.stepRaft(g.loop.convertToRaft(m))
 }
 
 func (g *Group) sendCommitHint(to kv.ReplicaID) {
@@ -145,8 +147,9 @@ func (g *Group) raiseCommitIndex(index, term uint64) {
 	}
 }
 
-func (g *Group) stepRaft(m *raftpb.Message) {
-	_ = g.ensureRaft().Step(m) // The only error is for a response from a replica that is not a member.
+func (g *Group) stepRaft(m *message) {
+	node := g.ensureRaft()                 // It may reuse the memory of convertToRaft.
+	_ = node.Step(g.loop.convertToRaft(m)) // The only error is for a response from a replica that is not a member.
 	g.markDirty()
 }
 

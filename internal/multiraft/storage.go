@@ -20,6 +20,15 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	}, nil
 }
 
+// LastIndex omits the entries of a leader's bypass, which updateLeaderRaft is about to propose.
+func (s storage) LastIndex() (uint64, error) {
+	index, err := s.GroupLog.LastIndex()
+	if g := s.group; g.isLeader() && g.raft != nil {
+		index -= uint64(g.leader.bypass.entryCount)
+	}
+	return index, err
+}
+
 // Snapshot returns a placeholder that pauses the follower. The transfer captures the state when it starts.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{

@@ -68,7 +68,7 @@ func (g *Group) startTransfer(target *follower) {
 func (g *Group) continueTransfer() {
 	if target := g.leader.transferTarget; target != nil && g.appliedIndex == g.lastIndex {
 		target.sendCommitIndex(g.appliedIndex, g.appliedTerm)
-		g.raft.TransferLeader(g.replicaID) // Without the abort, Raft would not repeat a lost request.
+		g.ensureRaft().TransferLeader(g.replicaID) // Without the abort, Raft would not repeat a lost request.
 		g.raft.TransferLeader(target.replicaID)
 		g.markDirty()
 	}

@@ -180,6 +180,9 @@ func (g *Group) truncateLog(pinnedIndex, flushedIndex uint64, excessSize int64) 
 		}
 	}
 	if index = min(index, flushedIndex); index >= firstIndex {
+		if g.isLeader() {
+			g.ensureRaft() // Invariant 2 of a leader's bypass.
+		}
 		g.log.Truncate(index)
 		firstIndex = index + 1
 	}

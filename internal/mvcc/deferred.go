@@ -15,8 +15,13 @@ import (
 const (
 	// maxWindowSize bounds the work for one range that precedes serving as its leader.
 	maxWindowSize = 2 << 20
-	// maxWindowAge is randomized by up to a half, so that the ranges of a store are not applied together.
-	maxWindowAge = time.Second
+	// A window is applied after one windowInterval if it has minWindowSize bytes, and otherwise after up to maxWindowAge. The
+	// goroutine and the Pebble batch of a window cost as much as tens of keys, which is all that a range of a large store gets in one
+	// interval. Each interval is shortened by up to a half at random, so that the ranges of a store are not applied together.
+	windowInterval         = time.Second
+	minWindowSize          = 16 << 10
+	maxWindowIntervalCount = 4
+	maxWindowAge           = maxWindowIntervalCount * windowInterval
 	// The deferred effects of all ranges may use 1/deferredMemoryDivisor of the memory limit.
 	deferredMemoryDivisor = 16
 	// applierSize is what the goroutine of a range counts toward that share, for its stack and its timer. A replay of 20,000
@@ -165,9 +170,9 @@ func (r *Range) applyWindows() {
 // awaitWindow removes the oldest window once it is sealed. It returns nil if the queue is empty or the engine closes.
 func (r *Range) awaitWindow() (window *effectWindow) {
 	d, lifetime := &r.deferred, r.engine.lifetime
-	for isDue := false; lifetime.Err() == nil; {
+	for intervalCount := 0; lifetime.Err() == nil; {
 		d.mutex.Lock()
-		if isDue {
+		if intervalCount == maxWindowIntervalCount || intervalCount > 0 && d.open != nil && len(d.open.data) >= minWindowSize {
 			d.sealWindow()
 		}
 		isWaiting, wake := len(d.sealed) == 0 && d.open != nil, d.wake
@@ -183,8 +188,8 @@ func (r *Range) awaitWindow() (window *effectWindow) {
 			return window
 		}
 		select {
-		case <-time.After(maxWindowAge - rand.N(maxWindowAge/2)):
-			isDue = true
+		case <-time.After(windowInterval - rand.N(windowInterval/2)):
+			intervalCount++
 		case <-wake:
 		case <-lifetime.Done():
 		}

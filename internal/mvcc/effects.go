@@ -132,11 +132,12 @@ func (d *decoder) readKeyEffect(header *effectHeader, effect *keyEffect) bool {
 
 // IsPrimaryPrewrite reports whether the encoded effects lock the primary key of one transaction, and do nothing else.
 func IsPrimaryPrewrite(effects []byte) bool {
-	d := decoder{data: effects}
-	header := d.readEffectHeader()
-	var effect keyEffect
-	return header.operation == operationPrewrite && d.readKeyEffect(&header, &effect) && bytes.Equal(effect.key, header.primaryKey) &&
-		!d.readKeyEffect(&header, &effect) && len(d.data) == 0
+	d, scratch := decoder{data: effects}, applyScratchPool.Get()
+	defer releaseApplyScratch(scratch)
+	scratch.header = d.readEffectHeader()
+	header, effect := &scratch.header, keyEffect{}
+	return header.operation == operationPrewrite && d.readKeyEffect(header, &effect) && bytes.Equal(effect.key, header.primaryKey) &&
+		!d.readKeyEffect(header, &effect) && len(d.data) == 0
 }
 
 // fillLock overwrites lock with that of a prewrite. The lock aliases the encoded effect.

@@ -19,7 +19,7 @@ const (
 	keyFilterMemoryDivisor = 32
 	// A build scans versionsPerAbsentKey versions in the time that Pebble needs to prove one key absent. A range gets a filter
 	// once its absent keys have cost as much as the build.
-	versionsPerAbsentKey = 48
+	versionsPerAbsentKey = 128
 	// keysPerBuildIterator keeps a build from holding on to a flushed memtable.
 	keysPerBuildIterator = 32 << 10
 )
@@ -54,7 +54,7 @@ type keyFilterBuilder struct {
 
 func (b *keyFilterBuilder) initialize(memoryLimit int64) {
 	b.budget.availableSize.Store(memoryLimit / keyFilterMemoryDivisor)
-	if b.checkInterval, b.isVerified = 256, testing.Testing(); areBackgroundReadsEager {
+	if b.checkInterval, b.isVerified = 64, testing.Testing(); areBackgroundReadsEager {
 		b.checkInterval = 1
 	}
 }

@@ -1,12 +1,17 @@
 package multiraft
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
 
-// MaxProposalDelay bounds the wait of a deferred proposal.
-const MaxProposalDelay = 20 * time.Millisecond
+const (
+	// MaxProposalDelay bounds the wait of a deferred proposal on a node whose callers are bound by latency.
+	MaxProposalDelay = 20 * time.Millisecond
+	// A busy node waits for up to maxBusyDelayCount of these delays. With hundreds of ranges, each has only a few commands in that time.
+	maxBusyDelayCount = 6
+)
 
 // deferredProposers lists the groups of one loop that may have deferred proposals. One timer flushes them all, so that their
 // entries share a sync and a frame to each peer.
@@ -16,7 +21,7 @@ type deferredProposers struct {
 }
 
 // ProposeDeferred is Propose for a command that is not urgent. It shares the entry of the group's next Propose, unless
-// FlushProposals is called or MaxProposalDelay passes first.
+// FlushProposals is called or the delay passes first.
 func (g *Group) ProposeDeferred(term uint64, data []byte, done func(error)) {
 	g.queueProposal(term, data, done, true)
 }
@@ -46,8 +51,22 @@ func (d *deferredProposers) addGroup(g *Group) {
 func (d *deferredProposers) flushGroups() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, g := range d.groups {
-		g.FlushProposals()
+	if d.groups = slices.DeleteFunc(d.groups, (*Group).finishDelay); len(d.groups) > 0 {
+		time.AfterFunc(MaxProposalDelay, d.flushGroups)
 	}
-	d.groups = resetSlice(d.groups)
+}
+
+// finishDelay counts one MaxProposalDelay, and flushes the deferred proposals if they are due. It reports whether none remains.
+func (g *Group) finishDelay() (isUnlisted bool) {
+	q := &g.queue
+	q.mutex.Lock()
+	q.delayCount++
+	q.isListed = q.isDeferred && q.delayCount < maxBusyDelayCount && g.host.inflightEntryCount.Load() > maxLatencyBoundEntryCount
+	if isUnlisted = !q.isListed; isUnlisted && q.isDeferred {
+		q.isDeferred = false
+		g.unlockAndSchedule()
+	} else {
+		q.mutex.Unlock()
+	}
+	return isUnlisted
 }

@@ -48,6 +48,7 @@ type testNode struct {
 	peerFences       map[kv.NodeID]*pb.PeerFence    // The fences of requiredPeerIDs against the node.
 	returnedPeerID   kv.NodeID                      // The node counts this peer as lost, although it runs again.
 	fenceRecord      atomic.Pointer[pb.FenceRecord] // If not nil, it keeps the last update for the next start.
+	discardedPeerIDs sync.Map                       // Its keys are the PeerID of each recorded Discard.
 	beforeStart      func(*Host)                    // If not nil, it runs between the calls of AddGroup and Start.
 	resumption       *pb.ResumptionRecord
 	minSnapshotIndex uint64 // The node refuses earlier snapshots, as a store does with UninitializedReplica.SplitIndex.
@@ -162,6 +163,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		IsFlushPremature:  p.node.isFlushPremature.Load,
 		IsPeerDispensable: func(nodeID kv.NodeID) bool { return c.lostNodeID.Load() == nodeID },
 		IsBusy:            n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
+		RecordDiscard:        func(discard Discard) error { n.discardedPeerIDs.Store(discard.PeerID, nil); return nil },
 		MayRelocateEntries:   func() bool { return !c.isUnfinalized.Load() },
 		MayExtendFenceRecord: func() bool { return !c.isUnfinalized.Load() },
 		DecodeSplit:          c.decodeSplit, DiscardsConflicts: c.discardsConflicts, Resumption: n.resumption,

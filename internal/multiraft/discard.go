@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -55,8 +56,7 @@ func (h *Host) recordDiscard(discard Discard) error {
 // removed has left no entry behind.
 func (p *peer) recordSkippedLog(result peerResult) error {
 	h := p.host
-	isThisPeer := func(lost *pb.StorePeer) bool { return lost.NodeId == p.nodeID }
-	if h.fencer == nil || !slices.ContainsFunc(h.fencer.response.Load().LostPeers, isThisPeer) {
+	if !h.isDeclaredLost(p.nodeID) {
 		return nil
 	}
 	var unansweredIDs []kv.NodeID
@@ -68,7 +68,53 @@ func (p *peer) recordSkippedLog(result peerResult) error {
 	if !result.hasBindingFloors() {
 		result.floors = nil
 	}
+	if result.isAwaited() || result.hasBindingFloors() {
+		if err := h.recordForgottenVoter(p.nodeID, h.peerCheck.state.Load().reportedVoters); err != nil {
+			return err
+		}
+	}
 	return h.recordLostPeer(p.nodeID, unansweredIDs, nil, result.floors)
+}
+
+func (h *Host) isDeclaredLost(nodeID kv.NodeID) bool {
+	return h.fencer != nil && slices.ContainsFunc(h.fencer.response.Load().LostPeers, func(lost *pb.StorePeer) bool { return lost.NodeId == nodeID })
+}
+
+// recordForgottenVoters precedes the use of reported, the voters in an answer. It is recordForgottenVoter for each peer that was
+// required when it was lost.
+func (h *Host) recordForgottenVoters(reported map[uint64]*voterSet) error {
+	state := h.peerCheck.state.Load()
+	if len(state.lostRequiredNodeIDs) == 0 {
+		return nil
+	}
+	newVoters := maps.Clone(reported)
+	maps.DeleteFunc(newVoters, func(groupID uint64, _ *voterSet) bool { return state.reportedVoters[groupID] != nil })
+	for _, lostID := range state.lostRequiredNodeIDs {
+		if h.isDeclaredLost(lostID) {
+			if err := h.recordForgottenVoter(lostID, newVoters); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// recordForgottenVoter is recordLostPeer for the groups in which only reported, and not the disk, lists lostID. It records those in which
+// the lost peers are a majority with this node.
+func (h *Host) recordForgottenVoter(lostID kv.NodeID, reported map[uint64]*voterSet) error {
+	discard, state, localEnds := Discard{Cause: DiscardLostPeer, PeerID: lostID}, h.peerCheck.state.Load(), indexLogEnds(h.listLogEnds())
+	for _, groupID := range slices.Sorted(maps.Keys(reported)) {
+		voters, lost := reported[groupID], h.getPeer(lostID)
+		if local := h.getLeaderlessVoters(groupID); local == nil || local.isSharedWith(lost) || !voters.isSharedWith(lost) {
+			continue
+		}
+		lostMask := state.selectVoters(voters, func(result peerResult) bool { return result.isSkipped && result.ends == nil })
+		if end := localEnds[groupID]; voters.hasAnyMajority(voters.selfMask | lostMask | 1<<slices.Index(voters.peers, lost)) {
+			discard.Groups = append(discard.Groups,
+				DiscardedEntries{GroupID: groupID, Membership: voters.membership, Term: end.GetTerm(), FirstIndex: end.GetIndex() + 1})
+		}
+	}
+	return h.recordDiscard(discard)
 }
 
 // recordPeersLostBeforeStart is recordSkippedLog for the lost peers with which loadRecord would otherwise begin a comparison.

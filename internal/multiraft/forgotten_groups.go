@@ -147,16 +147,16 @@ func (h *Host) repeatInconclusiveQueries(previousState *checkState) {
 	}
 }
 
-// repeatQueriesForLargeGroup handles a vote request that shows the group as large, with voters of membershipVersion that neither
-// the disk nor a response has named. It queries each peer again whose last response those voters could make inconclusive, and
+// repeatQueriesForCandidate handles a vote request with voters of membershipVersion that neither the disk nor a response has named.
+// If isLarge, it queries each peer again whose last response those voters could make inconclusive. It also queries
 // candidateID if they may include a lost peer. It reports whether the vote must wait for one of those queries.
-func (g *Group) repeatQueriesForLargeGroup(candidateID kv.NodeID, membershipVersion uint64) (hasInconclusivePeer bool) {
+func (g *Group) repeatQueriesForCandidate(candidateID kv.NodeID, membershipVersion uint64, isLarge bool) (hasInconclusivePeer bool) {
 	state := g.host.peerCheck.state.Load()
 	if reported := state.reportedVoters[g.id]; reported != nil && reported.version >= membershipVersion {
 		return false
 	}
 	for nodeID, result := range state.peers {
-		if result.mayBecomeInconclusive() {
+		if isLarge && result.mayBecomeInconclusive() {
 			syncutil.SendSignal(g.host.getPeer(nodeID).queryWakeup)
 			hasInconclusivePeer = true
 		}

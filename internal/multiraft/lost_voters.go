@@ -17,7 +17,7 @@ import (
 //  2. If the comparison with a required peer ends through its loss, every replica of its large groups is required instead. A fence
 //     between the node and such a replica proves nothing of the entries that the lost peer sent to both.
 //  3. That loss outdates the earlier answers, because the lost peer may have completed a commit after them.
-//  4. After such a loss, a candidate gets no vote until a response has named its large membership, which may include the lost peer.
+//  4. After such a loss, a candidate gets no vote until a response has named its membership, which may include the lost peer.
 //     That holds for a candidate that was lost itself, and has returned.
 //  5. A membership that a lost peer has named stays known, although its log ends do not.
 //  6. The FenceRecord keeps such a loss until the peer has returned and answered. A later process upholds invariants 2 and 4 for the
@@ -58,6 +58,9 @@ func (p *peer) queryMembershipsOnRequest() {
 		}
 		ends := indexLogEnds(response.LogEnds)
 		voters := h.listReportedVoters(ends)
+		if h.recordForgottenVoters(voters) != nil {
+			continue
+		}
 		var previousState *checkState
 		h.peerCheck.updateState(func(state *checkState) {
 			previousState = h.peerCheck.state.Load()
@@ -145,7 +148,7 @@ func (h *Host) queryNewlyRequiredPeers(previousState *checkState) {
 	}
 }
 
-// queryCandidateBesideLostPeer upholds invariant 4 for a candidate whose large membership of groupID no response has named. It
+// queryCandidateBesideLostPeer upholds invariant 4 for a candidate whose membership of groupID no response has named. It
 // reports whether it has requested a query, whose response will name that membership.
 func (h *Host) queryCandidateBesideLostPeer(groupID uint64, candidateID kv.NodeID, membershipVersion uint64) bool {
 	state := h.peerCheck.state.Load()

@@ -337,3 +337,34 @@ func TestSecondRestartRemembersTheLossOfARequiredPeer(t *testing.T) {
 		})
 	}
 }
+
+// The disk of node 2 predates the change that added the lost nodes, which hold every other copy of the commit. No rule can save it.
+func TestLossBesideAnOldDiskThatForgotTheLostVotersIsRecorded(t *testing.T) {
+	for _, test := range []struct{ isLarge, isLostBeforeStart bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("is_large=%t,is_lost_before_start=%t", test.isLarge, test.isLostBeforeStart), func(t *testing.T) {
+			runCluster(t, 5, func(t *testing.T, c *testCluster) {
+				c.setRole(false)
+				c.bootstrapGroup(1, 4, 2, 5)
+				image := c.copyDisk(2)
+				if test.isLarge {
+					checkNoError(t, c.changeReplicas(1, 1, 0))
+					checkNoError(t, c.changeReplicas(1, 3, 0))
+				} else {
+					checkNoError(t, c.changeReplicas(1, 1, 5))
+				}
+				c.waitForConvergence(1, 5*time.Second)
+				c.rollBackHolders(map[kv.NodeID]diskImage{2: image})
+				n := c.nodes[2]
+				n.peerFences, n.returnedPeerID = map[kv.NodeID]*pb.PeerFence{4: {NodeId: 2}, 5: {NodeId: 2}}, 3
+				c.nodes[4].crash(simnet.CrashSilently) // Only an election is at stake.
+				c.nodes[4].peerFences = map[kv.NodeID]*pb.PeerFence{1: {NodeId: 4}, 2: {NodeId: 4}, 3: {NodeId: 4}}
+				c.startNodes(4)
+				c.startBesideLostNode(1, test.isLostBeforeStart)
+				c.waitForLeader(1, 20*time.Second)
+				if _, isRecorded := n.discardedPeerIDs.Load(kv.NodeID(1)); !isRecorded {
+					t.Error("node_id=2 has voted without a record of the loss of node_id=1: expected one")
+				}
+			})
+		})
+	}
+}

@@ -200,6 +200,12 @@ func (p *peer) compareLogs() {
 			result.unadoptedTerms = h.listUnadoptedTerms(mergeMaxima(result.unadoptedTerms, reportedTerms))
 		}
 		voters := h.listReportedVoters(result.ends)
+		if h.recordForgottenVoters(voters) != nil { // The answer is dropped, like a lost one.
+			if p.requestQuery(); retry.Sleep(h.ctx, maxPositionQueryInterval) != nil {
+				return
+			}
+			continue
+		}
 		var previousState *checkState
 		check.updateState(func(state *checkState) {
 			previousState = check.state.Load()

@@ -153,7 +153,7 @@ func (g *Group) admitAfterRestart(m *message) bool {
 func (g *Group) mayAwaitUnknownVoter(request *message) bool {
 	membershipVersion, voterCount := request.commit, request.rejectHint
 	return membershipVersion > g.voters.version && (g.host.peerCheck.state.Load().hasUnansweredPeer ||
-		voterCount >= minLargeGroupSize && g.repeatQueriesForLargeGroup(kv.GetNodeID(request.from), membershipVersion))
+		g.repeatQueriesForCandidate(kv.GetNodeID(request.from), membershipVersion, voterCount >= minLargeGroupSize))
 }
 
 // mayHaveForgottenPromotion reports whether the replica is a learner that leaderID may count as a voter. The answer of the

@@ -39,7 +39,8 @@
   The last rule needs a finalized cluster. It applies only to groups that the disk does not list as large, or each restart beside a lost store would wait for
   every fenced voter. Keeping the lost peer pending instead would have reported an incident at each start.
 - **Limit:** if two of a commit's three holders are declared lost, the third's old disk loses it. No rule can prevent that without waiting for a lost store.
-  The incident needs a lost store among the voters on that disk.
+  It is reported as an incident. That had needed a lost store among the voters on the old disk. The voters in a response now count too, and the candidate of a group of three
+  is queried for them as well (`TestLossBesideAnOldDiskThatForgotTheLostVotersIsRecorded`).
 - **Cost:** if two of five stores stay down and a third has crashed, declaring one of the two lost no longer suffices. `perkv status` names the other.
   Groups of three are unaffected: there, the lost and the restarted store are a majority, which is reported as an incident.
 - **What failed:** the first fix woke only the queries of a newly required peer that had never responded. One whose last response was inconclusive stayed paused, and

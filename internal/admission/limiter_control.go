@@ -23,6 +23,9 @@ const (
 	// maxLatency by twice as much. A limit below the unloaded latency would lower the throughput, and so itself.
 	roundTripsPerCall = 8
 	maxNetworkLatency = 300 * time.Millisecond
+	// The estimate of the round trip rises by at most one part in roundTripGrowthDivisor in each interval. One long collection would
+	// otherwise raise the limit sevenfold in front of saturated stores.
+	roundTripGrowthDivisor = 4
 	// Among many stores one is usually congested, and it protects itself. A limit would delay the calls to all others, so it takes
 	// one congested store in congestedStoreDivisor, or one rejection for each rejectionDivisor calls that finish.
 	congestedStoreDivisor = 5
@@ -37,7 +40,8 @@ const (
 	throughputMemory = 3 * time.Second
 	// Rejections lower the limit by the rejected share of the work, and at most by decreaseFactor.
 	decreaseFactor = 0.8
-	// An interval with a congested store and waiting calls lowers the limit by congestionFactor.
+	// An interval with a congested store and waiting calls lowers the limit by congestionFactor, and at least halves its
+	// excess over the lower bound. The calls of a surge's first moments conflict, and drain only while few others join them.
 	congestionFactor = 0.85
 	// The limit grows slowly for slowGrowthIntervals after a sign of overload, then fast, and ends at releaseIntervals.
 	slowGrowthFactor    = 1.08
@@ -126,7 +130,8 @@ func (s *controlState) updateState(sample loadSample) {
 	s.isOracleStalled, s.isCongested = sample.isOracleStalled, sample.isCongested
 	sustainedDelay := min(sample.runQueueDelay, s.runQueueDelay) // One collection can delay a whole interval.
 	s.runQueueDelay, s.clientLatency = sample.runQueueDelay, min(runQueueWaitsPerCall*max(sustainedDelay-maxRunQueueDelay, 0), maxClientLatency)
-	s.roundTrip, s.networkLatency = sample.roundTrip, getNetworkLatency(min(sample.roundTrip, s.roundTrip))
+	s.roundTrip = min(sample.roundTrip, max(s.roundTrip, time.Millisecond)*(roundTripGrowthDivisor+1)/roundTripGrowthDivisor)
+	s.networkLatency = getNetworkLatency(s.roundTrip)
 	s.storeSignTime -= sample.duration
 	if sample.isCongested || sample.hasManyRejections() {
 		s.storeSignTime = storeSignMemory
@@ -148,7 +153,7 @@ func (s *controlState) updateState(sample loadSample) {
 		s.lowerLimit(sample.inFlightCount, sample.getDecreaseFactor())
 	case sample.isCongested && sample.hasStandingQueue:
 		// More calls in flight would only queue in the stores, where they conflict and overtake each other.
-		s.lowerLimit(sample.inFlightCount, congestionFactor)
+		s.lowerLimit(sample.inFlightCount, min(congestionFactor, (1+s.getMinLimit()/cmp.Or(s.limit, max(sample.inFlightCount, 1)))/2))
 	case sample.isCPUSaturated():
 		// The limit only keeps the run queue from growing without bound. A lower one would give the CPUs to the
 		// application's arrivals and to their rejection, and lower the throughput from which the next limit follows.
@@ -193,6 +198,10 @@ func getNetworkLatency(roundTrip time.Duration) time.Duration {
 	return min(max(roundTripsPerCall*roundTrip-minLatency, 0), maxNetworkLatency)
 }
 
+func (s *controlState) getMinLimit() float64 {
+	return s.throughput * (minLatency + s.networkLatency).Seconds()
+}
+
 // getMaxLimit allows for twice clientLatency or networkLatency, so that the limit can grow.
 func (s *controlState) getMaxLimit() float64 {
 	return s.throughput * (maxLatency + 2*max(s.clientLatency, s.networkLatency)).Seconds()
@@ -203,7 +212,7 @@ func (s *controlState) setLimit(limit float64) {
 	if s.isCongested {
 		floor = minCongestedLimit
 	}
-	s.limit = max(limit, s.throughput*(minLatency+s.networkLatency).Seconds(), floor)
+	s.limit = max(limit, s.getMinLimit(), floor)
 }
 
 // progress is the new work that had finished at one time.

@@ -8,7 +8,7 @@ import (
 // Calls take 60 ms whatever their number, so a limit of minLatency would lower the throughput in every interval.
 func TestLimitKeepsTheThroughputOfASlowNetwork(t *testing.T) {
 	const offeredRate, latency, roundTrip = 8000, 60 * time.Millisecond, 20 * time.Millisecond
-	state := controlState{throughput: offeredRate, limit: minLimit}
+	state := controlState{throughput: offeredRate, limit: minLimit, roundTrip: roundTrip}
 	for range 100 {
 		throughput := min(state.limit/latency.Seconds(), offeredRate)
 		state.updateState(loadSample{
@@ -18,6 +18,21 @@ func TestLimitKeepsTheThroughputOfASlowNetwork(t *testing.T) {
 	}
 	if state.throughput < 0.99*offeredRate {
 		t.Errorf("throughput=%g limit=%g: expected %d", state.throughput, state.limit, offeredRate)
+	}
+}
+
+func TestShortRiseOfTheRoundTripKeepsTheLimit(t *testing.T) {
+	const throughput = 30_000
+	expected := throughput * minLatency.Seconds()
+	state := controlState{throughput: throughput, limit: expected}
+	for range 5 {
+		state.updateState(loadSample{
+			duration: controlInterval, roundTrip: 100 * time.Millisecond, inFlightCount: state.limit, finishedCount: throughput / 10,
+			isCongested: true, hasStandingQueue: true,
+		})
+	}
+	if state.limit != expected {
+		t.Errorf("limit=%g: expected %g", state.limit, expected)
 	}
 }
 

@@ -18,9 +18,11 @@ const (
 	// Callers that repeat their calls exist whether or not they are delayed. If the process gains maxAddedGoroutineCount goroutines
 	// during the delays, the arrivals may not depend on the rejections, and delays would only hold stacks that every collection scans.
 	// Rejections then return at once for trialTime, which is short because the callers of a closed loop may just be starting. If
-	// half as many goroutines end meanwhile, the trial is extended by openLoopTime.
+	// half as many goroutines end meanwhile, the trial is extended by openLoopTime. A pool of workers keeps its goroutines, and grows
+	// again with the delays, so a trial that begins within trialMemory after the last one lasts twice as long, up to poolUndelayedTime.
 	maxAddedGoroutineCount = 2048
 	trialTime              = 100 * time.Millisecond
+	trialMemory            = time.Second
 	openLoopTime           = 2 * time.Second
 	// More than maxDelayedCount callers are taken for a pool of workers, whose own queue would grow during the delays.
 	maxDelayedCount   = 64 << 10
@@ -37,6 +39,7 @@ type rejectionDelay struct {
 	// baseGoroutineCount is the result of countGoroutines when delayedCount last became positive, or the last trial began.
 	baseGoroutineCount atomic.Int64
 	isInTrial          atomic.Bool
+	lastTrialDuration  atomic.Int64
 	delayedCount       atomic.Int64
 	resumeTime         atomic.Pointer[time.Time] // If not nil, no rejection is delayed before it.
 }
@@ -62,10 +65,19 @@ func (d *rejectionDelay) wait(ctx context.Context) {
 		d.suspendDelays(poolUndelayedTime, false)
 	case delayedCount > maxAddedGoroutineCount && goroutineCount > d.baseGoroutineCount.Load()+maxAddedGoroutineCount:
 		d.baseGoroutineCount.Store(goroutineCount)
-		d.suspendDelays(trialTime, true)
+		d.startTrial()
 	}
 	delay := min(time.Duration(delayedCount)*rejectionInterval, maxRejectionDelay)
 	_ = retry.Sleep(ctx, delay) // The caller reports the rejection in either case.
+}
+
+func (d *rejectionDelay) startTrial() {
+	duration := trialTime
+	if resumeTime := d.resumeTime.Load(); resumeTime != nil && time.Since(*resumeTime) < trialMemory {
+		duration = min(max(2*time.Duration(d.lastTrialDuration.Load()), trialTime), poolUndelayedTime)
+	}
+	d.lastTrialDuration.Store(int64(duration))
+	d.suspendDelays(duration, true)
 }
 
 func (d *rejectionDelay) suspendDelays(duration time.Duration, isTrial bool) {

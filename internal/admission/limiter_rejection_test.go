@@ -85,3 +85,29 @@ func TestTrialWithoutDelaysIsExtendedOnlyIfGoroutinesEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestTrialsLengthenWhileAPoolOfWorkersGrows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, intervalCount, arrivalsPerInterval = 10 * time.Millisecond, 500, 400
+		var busyCount, workerCount atomic.Int64
+		delay := rejectionDelay{countGoroutines: func() int { return int(workerCount.Load()) }}
+		var callers sync.WaitGroup
+		for range intervalCount {
+			for range arrivalsPerInterval {
+				callers.Go(func() {
+					busyCount.Add(1)
+					delay.wait(t.Context())
+					busyCount.Add(-1)
+				})
+			}
+			synctest.Wait()
+			workerCount.Store(max(workerCount.Load(), busyCount.Load()))
+			time.Sleep(interval)
+		}
+		// With trials of trialTime, the pool grows until the delays reach maxRejectionDelay.
+		const maxWorkerCount = 3 * int64(arrivalsPerInterval*maxRejectionDelay/interval) / 4
+		if callers.Wait(); workerCount.Load() > maxWorkerCount {
+			t.Errorf("worker_count=%d: expected at most %d", workerCount.Load(), maxWorkerCount)
+		}
+	})
+}

@@ -2,7 +2,8 @@
 //
 // A store has one [Load]. Its [Shedder] rejects new work while that is too high, and its [LowPriorityScheduler] gives
 // low-priority work a bounded share through two [Pacer] queues. A client has one [Limiter], which queues new work once a
-// store has rejected some. [GetMemoryShares] sizes each [MemoryBudget] and [MemoryQueue] of a node.
+// store has rejected some. [GetMemoryShares] sizes each [MemoryBudget] and [MemoryQueue] of a node, and a front end
+// has a [StreamBudget]. [GetPauseFactor] gives background work its share of the processors.
 //
 // Invariants:
 //  1. Load never causes the rejection of a step that continues admitted work of normal priority.

@@ -5,16 +5,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/admission"
 )
 
-// A flush, a compaction or a garbage collection pass occupies a processor for up to seconds. While the store has other
-// work, each is spread over a longer time. See journal/overload.md.
+// These adjust the share of package admission to the urgency of each task.
 const (
-	// PacingInterval is the work time between two checks.
-	PacingInterval = time.Millisecond
-	// maxCountedWorkTime bounds a pause. A longer time between two checks was spent waiting for the disk or a CPU.
-	maxCountedWorkTime = 2 * PacingInterval
 	// RecordsPerCheck is the number of records that garbage collection visits between two readings of the clock.
 	RecordsPerCheck = 256
 
@@ -37,19 +32,19 @@ type pacer struct {
 }
 
 func (h *healthMonitor) newPacer() pacer {
-	return pacer{h, process.GetPauseFactor(1), time.Now(), h.applyCount.Load()}
+	return pacer{h, admission.GetPauseFactor(1), time.Now(), h.applyCount.Load()}
 }
 
 // pauseIfDue sleeps if a check is due and the store has applied writes since the last one, or is busy. getPauseFactor
 // returns the pause as a multiple of the work before it.
 func (p *pacer) pauseIfDue(getPauseFactor func() float64) {
 	workTime := p.health.getWorkTime(p.checkTime)
-	if workTime < PacingInterval {
+	if workTime < admission.BackgroundInterval {
 		return
 	}
 	h, previousCount := p.health, p.applyCount
 	p.applyCount = h.applyCount.Load()
-	pause := time.Duration(getPauseFactor() * float64(min(workTime, maxCountedWorkTime)))
+	pause := admission.ComputePause(workTime, getPauseFactor())
 	if pause > 0 && (p.applyCount != previousCount || h.isBusy != nil && h.isBusy()) {
 		time.Sleep(pause)
 	}
@@ -123,7 +118,7 @@ func (p *GarbagePacer) CheckPause() { p.pauseIfDue(p.getPauseFactor) }
 
 func (p *GarbagePacer) getPauseFactor() float64 {
 	if p.health.wasOverloaded() {
-		return process.GetPauseFactor(overloadShareDivisor)
+		return admission.GetPauseFactor(overloadShareDivisor)
 	}
 	return p.pauseFactor
 }

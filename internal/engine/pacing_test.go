@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/fsutil"
 )
 
@@ -58,7 +59,7 @@ func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
 				if !test.isIdle {
 					health.applyCount.Add(1)
 				}
-				if time.Sleep(PacingInterval); test.isSlow {
+				if time.Sleep(admission.BackgroundInterval); test.isSlow {
 					time.Sleep(time.Second)
 				}
 				startTime := time.Now()
@@ -74,14 +75,14 @@ func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
 
 func TestGarbageCollectionYieldsToAnOverload(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
-	for wasOverloaded, expectedPause := range map[bool]time.Duration{false: 0, true: 3 * PacingInterval} {
+	for wasOverloaded, expectedPause := range map[bool]time.Duration{false: 0, true: 3 * admission.BackgroundInterval} {
 		synctest.Test(t, func(t *testing.T) {
 			config := newTestConfig()
 			config.WasOverloaded = func() bool { return wasOverloaded }
 			db := &DB{health: newHealthMonitor(t.Context(), config)}
 			pacer := db.NewGarbagePacer()
 			db.CountAppliedBatch()
-			time.Sleep(PacingInterval)
+			time.Sleep(admission.BackgroundInterval)
 			startTime := time.Now()
 			if pacer.CheckPause(); time.Since(startTime) != expectedPause {
 				t.Errorf("was_overloaded=%t pause=%s: expected %s", wasOverloaded, time.Since(startTime), expectedPause)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/engine"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -350,7 +351,7 @@ func TestGarbageCollectionPausesOnlyBesideWritesAndUntilItIsOverdue(t *testing.T
 			if writeTS != 0 {
 				f.write(writeTS, newPut("b", "value"))
 			}
-			time.Sleep(engine.PacingInterval)
+			time.Sleep(admission.BackgroundInterval)
 			startTime := time.Now()
 			for range engine.RecordsPerCheck {
 				requireNoError(t, pass.finishRecord())
@@ -358,7 +359,7 @@ func TestGarbageCollectionPausesOnlyBesideWritesAndUntilItIsOverdue(t *testing.T
 			return time.Since(startTime)
 		}
 		idle, busy, overdue := measurePause(20, 0), measurePause(20, 30), measurePause(3*maxGarbageAge, 4*maxGarbageAge)
-		if idle != 0 || busy != 7*engine.PacingInterval || overdue != 0 {
+		if idle != 0 || busy != 7*admission.BackgroundInterval || overdue != 0 {
 			t.Fatalf("pauses are idle=%v busy=%v overdue=%v: expected 0, 7 ms and 0", idle, busy, overdue)
 		}
 	})

@@ -28,7 +28,7 @@ type storeService struct {
 	deletionTurns  [deletionTurnCount]deletionTurn // By the hash of the span.
 	readBudget     admission.MemoryBudget
 	unaryBudget    admission.MemoryBudget // Of the requests that are read from callers.
-	streamBudget   streamBudget           // Without an allowance.
+	streamBudget   admission.StreamBudget // Without an allowance.
 	inspectionSlot *semaphore.Weighted
 	probes         probeLimiter
 }

@@ -36,7 +36,7 @@ func (s *storeService) receiveRequest(ctx context.Context, charge requestCharge,
 	var data []byte
 	if message.IsCompressed {
 		data, err = decompressRequest(ctx, message, charge)
-	} else if err = charge.chargeContent(ctx, message.Size, false); err == nil {
+	} else if err = charge.ChargeContent(ctx, message.Size, false); err == nil {
 		data = make([]byte, message.Size)
 		for offset := 0; offset < len(data) && err == nil; offset += receiveChunkSize {
 			_, err = io.ReadFull(message, data[offset:min(offset+receiveChunkSize, len(data))])
@@ -49,7 +49,7 @@ func (s *storeService) receiveRequest(ctx context.Context, charge requestCharge,
 	if err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
-	if err := charge.chargeDecoding(ctx, int(overhead)); err != nil {
+	if err := charge.ChargeDecoding(ctx, int(overhead)); err != nil {
 		return err
 	}
 	if err := decodeMessage(data, request); err != nil {
@@ -73,7 +73,7 @@ func decompressRequest(ctx context.Context, compressed io.Reader, charge request
 	content, err := gzip.NewReader(compressed)
 	var chunks mem.BufferSlice
 	for size, chunkSize := 0, admission.UnchargedReplySize; err == nil; chunkSize = receiveChunkSize {
-		if err := charge.chargeContent(ctx, chunkSize, true); err != nil {
+		if err := charge.ChargeContent(ctx, chunkSize, true); err != nil {
 			return nil, err
 		}
 		chunk := make([]byte, 0, chunkSize)

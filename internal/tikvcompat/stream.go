@@ -85,10 +85,9 @@ func (s *storeService) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) err
 }
 
 func (c *commandStream) receiveCommands() error {
-	budget := c.service.streamBudget
-	budget.allowance = semaphore.NewWeighted(streamAllowanceSize)
+	budget := c.service.streamBudget.OpenStream()
 	for {
-		err := c.receiveMessage(&streamCharge{budget: &budget})
+		err := c.receiveMessage(admission.NewStreamCharge(budget))
 		if errors.Is(err, grpcrequest.ErrEndOfStream) {
 			_ = c.capacity.Acquire(c.ctx, maxPendingSize) // Waits for the last responses, or for a failure.
 			return io.EOF
@@ -99,8 +98,8 @@ func (c *commandStream) receiveCommands() error {
 	}
 }
 
-func (c *commandStream) receiveMessage(charge *streamCharge) error {
-	defer charge.releaseReference()
+func (c *commandStream) receiveMessage(charge *admission.StreamCharge) error {
+	defer charge.ReleaseReference()
 	message := &tikvpb.BatchCommandsRequest{}
 	if err := c.service.receiveRequest(c.ctx, charge, message); err != nil {
 		return err
@@ -144,7 +143,7 @@ func (c *commandStream) evictCommands() {
 	}
 }
 
-func (c *commandStream) startCommand(command *streamCommand, messageCharge *streamCharge) {
+func (c *commandStream) startCommand(command *streamCommand, messageCharge *admission.StreamCharge) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
@@ -157,13 +156,13 @@ func (c *commandStream) startCommand(command *streamCommand, messageCharge *stre
 	if command.request.GetCommit() == nil { // A cancelled commit would fail the stream (invariant 2).
 		element = c.evictable.PushBack(command)
 	}
-	messageCharge.commandCount.Add(1)
+	messageCharge.AddReference()
 	c.workers.Go(func() {
 		defer cancel()
 		var err error
 		command.response, err = c.service.executeCommand(ctx, command.request)
 		command.request = nil
-		messageCharge.releaseReference()
+		messageCharge.ReleaseReference()
 		if element != nil {
 			c.mutex.Lock()
 			c.evictable.Remove(element)

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/batch"
-	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/history/driver"
 	"github.com/perkv/perkv/internal/node"
@@ -187,7 +187,7 @@ func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
 // simulateWorkTime makes a step of a flush, a compaction or GC take virtual time. The engine pauses after it only if writes
 // were applied meanwhile.
 func simulateWorkTime(startTime time.Time) time.Duration {
-	time.Sleep(rand.N(10 * engine.PacingInterval))
+	time.Sleep(rand.N(10 * admission.BackgroundInterval))
 	return time.Since(startTime)
 }
 

@@ -19,6 +19,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [change-feed](change-feed.md): A feed as a series of snapshot reads.
 - [revert](revert.md): Undoing a time window beside running writers.
 - [overload](overload.md): The limit on a client's calls in flight.
+- [packet-budget](packet-budget.md): Why clients wait before they write, and Raft loops before they propose, with 60 stores.
 - [pacing](pacing.md): When Raft loops and connections collect their work, and what that gains.
 - [admission](admission.md): One package for load and memory, and clients under a flood.
 - [backlogs](backlogs.md): Failovers and bursts drain in order, in the client.

@@ -1,5 +1,7 @@
 # Pacing by load
 
+The pacing of turns and syncs below was later replaced by that of [proposals](packet-budget.md).
+
 ## Problem
 On the same 32 cores a transfer cost 24 stores twice the CPU time that it cost 3. Every queue sent as soon as it could: a transfer took 2.7
 turns of a Raft loop, 1.3 entries, 0.3 syncs and 6.4 socket writes of the stores. On separate machines the opposite was wrong. Writes and syncs

@@ -60,6 +60,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [oracle-confirmation](oracle-confirmation.md): Confirming the oracle's term, and limiting its request rate.
 - [oracle-pacing](oracle-pacing.md): The queue of packets in front of the oracle, with a hundred callers.
 - [placement](placement.md): Replicas and leaders over stores and zones.
+- [reported-silence](reported-silence.md): Why a lost zone cost several timeouts in turn.
 - [node-health](node-health.md): Finding slow nodes, and moving leaders off them.
 - [transport](transport.md): Framed, multiplexed TCP.
 - [tls-cost](tls-cost.md): The cost of mutual TLS.

@@ -14,8 +14,9 @@ policy for CPU overload lived in the transport.
 | Three request budgets; lock memory; the log cache; the engine; Raft's inbox and two bounds on unsynced entries | Sized by `MemoryShares`. Raft's were constants of 64 to 256 MiB. |
 | Buffers of idle connections | New, see below. |
 | The client's limit, its queue and two retry budgets | Kept. Low-priority retries have a third budget. |
-| Pacing of flushes, compactions, version GC and replica copies | Kept. They read `Load`, but must not wait in a queue behind requests: their urgency follows a backlog. |
-| Lock reservations, write pauses, disk space, the queues of hot keys, the TiKV front end's stream budgets | Kept. They order or bound one resource, and are no sign of load. |
+| Pacing of flushes, compactions, version GC and replica copies | Their share is `GetPauseFactor`; replica copies keep their rate. They read `Load`, but must not wait in a queue behind requests: their urgency follows a backlog. |
+| The TiKV front end's semaphores for streamed messages | `StreamBudget` |
+| Lock reservations, write pauses, disk space, the queues of hot keys | Kept. They order or bound one resource, and are no sign of load. |
 
 ## Memory
 With 3,500 clients that read one value of 60 KB, a store of 512 MiB peaked at 456 MiB, although every budget held. Each connection kept two write buffers of

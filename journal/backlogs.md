@@ -70,3 +70,38 @@ All runs have merchant skew. Unless stated, they had 8 otherwise idle vCPUs of a
 | 40,000 callers that repeat rejections | Everything on 3 shared vCPUs, one run | No rejection. 14,300 commits/s from the third second on, against 19,200 with 2,048 callers in another run. The slowest call took 3.9 s instead of 14.5. |
 
 **Not kept:** resuming reads through the retry queue too. A read learns of the new leader only by its own attempt, so in a test of 3,000 reads, half still reached the store before the limit held.
+
+## The limit on a slow network
+
+On 60 machines at 80,000 transfers/s, some clients failed 10,000 to 36,000 calls with a full queue while their neighbours were fine, and a cut-off zone ended in 450,000 such
+failures. Among 60 stores one is always congested. A client that had a queue for any reason therefore lowered its limit to 50 ms of its throughput. Its calls took 60 ms, so the
+throughput fell, and the limit with it, down to 128 calls.
+
+| Change | Reason |
+| --- | --- |
+| Congestion counts from a fifth of the stores, and rejections from 3% of the calls. | One store of many protects itself. |
+| The limit is at least 8 round trips to the oracle. | That round trip includes the network and the client's own host, but not the stores' queues. |
+| The estimate of the round trip rises by a quarter in each interval. | **Wrong guess:** the lower of two samples. One collection of 400 ms raised the limit from 1,700 to 15,000 in front of saturated stores, and three times the peak kept 68%. |
+
+In the next runs on those machines, clients that lost up to 66% of their CPU time failed no call at 40,000 transfers/s, and none failed at 80,000 under uniform skew.
+
+## Pools of workers, and the start of a surge
+
+Delayed rejections made an open loop's pool of workers grow by 10,000 goroutines a second, to 70,000. Its workers do not exit, so no trial without delays was ever extended.
+Successive trials now double, and the pool stayed at 24,000. With that and the slower estimate, three times the peak on 20,000 wallets kept 78% instead of 68%, in one run each.
+
+## Arrivals that alone saturate the client
+
+With 8 client processes on 4 vCPUs and 3 stores on 4 others, ten times the peak is 630,000 calls a second. The driver spends about 8 µs on a rejected call, mostly on its goroutine, context and
+bookkeeping, so the arrivals alone need 5 vCPUs. A goroutine then waits 150 to 350 ms for its turn, and the driver starts calls with half of their 2 s gone.
+
+| Design | Share of the peak, one run each |
+| --- | --: |
+| The limit follows the run queue's delay, up to 750 ms | 24, 28, 26% |
+| Readers poll their sockets from a timer, which Go schedules ahead of the arrivals, and writers sleep instead of yielding | 35% |
+| That, with a fixed limit of 128 | 54% |
+| That, with a fixed limit of 12,000; errors then lasted 4 s after the surge | 53% |
+| That, with a limit that follows the round trip, from 200 and from 512 | 33, 30% |
+
+Polling cut a timestamp's round trip from 250 to 10 ms, but only while fewer goroutines wake than a processor's own run queue holds, and such a limit cannot fill a slow network. It was not kept.
+No design can reach 85% here: the library cannot stop an application from creating goroutines. With 5 vCPUs for the clients and 3 for the stores, where the arrivals fit, the first design kept 110%.

@@ -75,3 +75,39 @@ The p99 is high for 3 to 4 s in each run. [The misses](bugs/two-partial-faults-r
 explain those. The last fault makes no node slow: the client's calls take an extra hop through another node.
 
 Saturated clusters of 3 and 6 stores on three shared cores had no verdict in 100 s each, under uniform, merchant and single skew.
+
+## Jitter
+
+On separate machines, stores with a normal median and tails of 20 to 80 ms set the p99, and the rules above rarely marked them. The 75th percentile ignores
+stalls that take a tenth of the time, and the estimate for loss must exceed 5 ms.
+
+| Question | Choice |
+| --- | --- |
+| The signal | The mean excess of a link's round trips over their median. The guest's steal time would miss the host's network, and exists only on some hypervisors. |
+| One incident | The two worst of six blocks are omitted, so a failover's backlog moves no leader. The price is a reaction time of 10 to 20 s. |
+| How many | A fifth of the stores, the worst first, since the others take their load. |
+| Reporting | `status` shows the cause, but lists no problem, and no alert fires: on shared hosts some store always has it. |
+| A share of the leaders that follows the jitter, hot ranges first | Not built. A hot leader's own load raises its jitter, and the noisy hosts change every minute, so hot ranges would keep moving. |
+
+In virtual time, with 12 stores, a round trip of 4 ms and 800 transfers/s, every node stalled for 2 to 22 ms three times a second, and the noisy ones for 20 to
+80 ms twice a second. The cells have the median of each second's p99 in ms, from one run each.
+
+| Noisy nodes | Transfers before | After | Reads before | After |
+| --- | --: | --: | --: | --: |
+| None | | 46 | | 29 |
+| Two stores | 77 | 46 | 43 | 31 |
+| Two stores and the oracle leader | 98 | 47 | 69 | 32 |
+
+A late attestation now asks the other follower, instead of waiting for three times the latency and repeating the read. With both changes the second row was 47 and 31 ms,
+so that run shows no gain of its own: the verdicts had already removed the noisy followers.
+
+On 60 machines with a median steal of 14%, the rule took the leaders from four of the six stores that lost 45% or more at 80,000 transfers/s, but left them on three of five
+that lost 46 to 61% at 40,000. In two later runs it had taken them from six of six and from two of four that lost 47% or more, and the oracle was on the member with the least steal. All
+these runs precede the last two corrections below. There is no run without the rule on the same hosts.
+
+**Wrong guesses.**
+- That a slow host inflates a store's CPU time, and so makes it look busy. Such stores used 0.9 times the median, so the usual test for a busy node applies.
+- That jitter alone finds the worst hosts. One that loses half of its time delays most round trips, which raises the median, yet stays below the limit for `network`. The
+  rise of the median now counts too, on a link that has jitter.
+- That five stores are five observers of a meta member. They were probed at the same instant, and so saw the same stalls. With equal noise on all nodes, a member had a
+  verdict about twice a minute. The probes now have their own phases, and the oracle moves only once a small excess has lasted 3 s beyond its verdict.

@@ -17,7 +17,7 @@ These are single stores of separate runs. Frames cannot be fewer than requests, 
 
 ## Options
 One build switched all processes between variants every 5 s, on that cluster, under uniform skew. The closed loop had 24,000 callers. Its first minute followed a restart and
-is omitted. Each figure is one period of 4 s. Latencies are p50/p99 in ms. Idle time below 27% never occurred, so that is a saturated machine.
+is omitted. Each figure is one period of 4 s. Latencies are p50/p99 in ms. Idle time seldom fell below 27%, so that is a saturated machine.
 
 | Clients' write interval | Raft | Closed loop, transfers/s | At 80,000/s: transfer | Read | A store's idle time |
 | --- | --- | --- | --- | --- | --- |

@@ -86,3 +86,20 @@ func TestCommitOfABusyLoopOnASlowNetworkWaitsForOneProposalInterval(t *testing.T
 		callers.Wait()
 	})
 }
+
+func TestHeldProposalNeedsNoFurtherInput(t *testing.T) {
+	const roundTrip = 4 * maxProposalInterval
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.network.SetDefaultLink(simnet.Link{Latency: roundTrip / 2})
+		leader := c.bootstrapMeasuredGroup(1)
+		for range 20 { // The fallback's delay follows the round trip, so its timer does not wake the loop earlier.
+			measureProposal(t, leader)
+		}
+		time.Sleep(idleConvergenceTime)
+		l := leader.group.loop
+		l.postTask(func() { l.pacer.proposalInterval, l.pacer.proposalTime = maxProposalInterval, l.now.Add(-time.Nanosecond) })
+		if latency, limit := measureProposal(t, leader), roundTrip+maxProposalInterval+pacedTurnInterval; latency > limit {
+			t.Errorf("latency=%v: expected at most %v", latency, limit)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -26,6 +27,9 @@ const (
 	continuationCost   = 2048 // See recordScanPage.
 	// splitLoadPerCPU is the load, for each CPU that the store may use, above which a range splits.
 	splitLoadPerCPU = 20_000
+	// A range needs contendedSplitFactor times that load if a quarter of it is on hot keys. Their throughput follows the duration of a
+	// lock, which is longer for a transaction across ranges.
+	contendedSplitFactor = 3
 	// A request's key is sampled with a probability of its cost divided by costPerSampledKey.
 	costPerSampledKey              = 64
 	minSampledKeys, maxSampledKeys = 16, 128
@@ -124,7 +128,9 @@ func (m *loadMeter) addCost(key []byte, cost int) {
 // finishInterval returns whether the rate has changed enough to be reported, and a key to split at, or nil. The key
 // is an earlier interval's median, if it also divides this interval's requests. A single hot key or a sequential
 // scan never yields one.
-func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64) (isChanged bool, splitKey []byte) {
+func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64, ranks *reservation.RankTable) (
+	isChanged bool, splitKey []byte,
+) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	rate, keys, candidate := float64(m.cost.Swap(0))/elapsed.Seconds(), m.keys, m.medianKey
@@ -137,7 +143,7 @@ func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64) (is
 	if m.rate += (rate - m.rate) / float64(max(m.activeCount, 2)); m.rate < 1 {
 		m.rate = 0
 	}
-	if rate > splitRate && len(keys) >= minSampledKeys {
+	if rate > splitRate && len(keys) >= minSampledKeys && (rate > contendedSplitFactor*splitRate || !isContended(keys, ranks)) {
 		slices.SortFunc(keys, bytes.Compare)
 		isBalanced := func(key []byte) bool {
 			leftCount, _ := slices.BinarySearchFunc(keys, key, bytes.Compare)
@@ -162,6 +168,16 @@ func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64) (is
 	return isChanged, splitKey
 }
 
+func isContended(sampledKeys [][]byte, ranks *reservation.RankTable) bool {
+	hotCount := 0
+	for _, key := range sampledKeys {
+		if ranks.GetRank(reservation.HashKey(key)) > 0 {
+			hotCount++
+		}
+	}
+	return hotCount >= len(sampledKeys)/4
+}
+
 func (m *loadMeter) getRate() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -176,7 +192,7 @@ func (s *store) measureRanges() {
 	elapsed := s.statistics.finishInterval()
 	splitRate := getSplitLoad()
 	for view := range s.replicas.listViews() {
-		isLoadChanged, splitKey := view.load.finishInterval(elapsed, splitRate)
+		isLoadChanged, splitKey := view.load.finishInterval(elapsed, splitRate, &s.ranks)
 		if !view.isReady() {
 			continue
 		}

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
+	"github.com/perkv/perkv/internal/reservation"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -37,11 +40,11 @@ func TestLargeRequestsSplitARangeOnlyIfTheirLoadLasts(t *testing.T) {
 		for index := range 25 {
 			meter.addCost([]byte{byte(index)}, 4000*writtenKeyCost)
 		}
-		_, splitKey = meter.finishInterval(loadInterval, splitLoadPerCPU)
+		_, splitKey = meter.finishInterval(loadInterval, splitLoadPerCPU, new(reservation.RankTable))
 		return splitKey
 	}
 	for burstIndex := range 2 {
-		meter.finishInterval(loadInterval, splitLoadPerCPU) // An idle interval discards the earlier passes.
+		meter.finishInterval(loadInterval, splitLoadPerCPU, new(reservation.RankTable)) // An idle interval discards the earlier passes.
 		for passIndex := range 3 {
 			if splitKey := runPass(); splitKey != nil {
 				t.Fatalf("burst_index=%d pass_index=%d split_key=%x: expected no split", burstIndex, passIndex, splitKey)
@@ -50,5 +53,32 @@ func TestLargeRequestsSplitARangeOnlyIfTheirLoadLasts(t *testing.T) {
 	}
 	if splitKey := runPass(); string(splitKey) != "\x0c" {
 		t.Errorf("split_key=%x after 4 passes: expected the median, 0c", splitKey)
+	}
+}
+
+func TestContendedRangeSplitsOnlyUnderAHigherLoad(t *testing.T) {
+	const keyCount, cost = 1000, costPerSampledKey
+	for _, test := range []struct {
+		isHot       bool
+		loadFactor  float64
+		expectSplit bool
+	}{{false, 2, true}, {true, 2, false}, {true, 2 * contendedSplitFactor, true}} {
+		var meter loadMeter
+		ranks, hasSplit := new(reservation.RankTable), false
+		for range 20 {
+			for index := range keyCount {
+				key := fmt.Appendf(nil, "%04d", index)
+				if meter.addCost(key, cost); test.isHot {
+					for range 3 {
+						ranks.RecordContention(reservation.HashKey(key))
+					}
+				}
+			}
+			_, splitKey := meter.finishInterval(time.Second, keyCount*cost/test.loadFactor, ranks)
+			hasSplit = hasSplit || splitKey != nil
+		}
+		if hasSplit != test.expectSplit {
+			t.Errorf("case=%+v has_split=%t", test, hasSplit)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/perkv/perkv/internal/reservation"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -94,7 +95,7 @@ func TestLoadSplitsOnlyWhereItHalvesTheRequests(t *testing.T) {
 		for sampleIndex := range 10 * samplesPerInterval {
 			meter.addCost(fmt.Appendf(nil, "%06d", test.drawKey(sampleIndex)), costPerSampledKey)
 			if (sampleIndex+1)%samplesPerInterval == 0 {
-				_, splitKey := meter.finishInterval(time.Second, 1)
+				_, splitKey := meter.finishInterval(time.Second, 1, new(reservation.RankTable))
 				hasSplit = hasSplit || splitKey != nil
 			}
 		}

@@ -75,7 +75,15 @@ func (s *simulation) checkBurst(ctx context.Context, random *rand.Rand, name str
 			if hasPartner {
 				operations = slices.Insert(operations, 1, client.AddInt64(partnerKey, 1))
 			}
-			result, err := database.ExecuteBatch(ctx, operations...)
+			callContext, cancel := context.WithCancel(ctx)
+			defer cancel()
+			if index == 0 { // This caller may leave before its response.
+				defer time.AfterFunc(readDelay, cancel).Stop()
+			}
+			result, err := database.ExecuteBatch(callContext, operations...)
+			if unknown, isUnknown := errors.AsType[*client.CommitUnknownError](err); isUnknown {
+				s.checkAbandonedInsert(ctx, unknown.Token, keys[1+2*index], writeDelay)
+			}
 			if errors.Is(err, client.ErrKeyExists) {
 				s.t.Errorf("the only batch with key=%q has failed with %v: expected no attempt after its commit", keys[1+2*index], err)
 			}
@@ -89,5 +97,22 @@ func (s *simulation) checkBurst(ctx context.Context, random *rand.Rand, name str
 			snapshot, err := s.clients[1].OpenSnapshot(ctx)
 			checkSnapshot(0, snapshot, err)
 		})
+	}
+}
+
+// checkAbandonedInsert resolves token after delay, and requires that insertedKey is absent unless the batch has committed.
+func (s *simulation) checkAbandonedInsert(ctx context.Context, token client.CommitToken, insertedKey []byte, delay time.Duration) {
+	time.Sleep(delay)
+	if _, isCommitted, err := s.clients[1].ResolveCommit(ctx, token); err != nil || isCommitted {
+		return
+	}
+	time.Sleep(16*s.link.Latency + 4*s.syncDelay)
+	snapshot, err := s.clients[1].OpenSnapshot(ctx)
+	if err != nil {
+		return
+	}
+	defer snapshot.Close()
+	if _, isFound, err := snapshot.GetValue(ctx, insertedKey); err == nil && isFound {
+		s.t.Errorf("key=%q exists at read_ts=%d: expected no row of a batch that was resolved as not committed", insertedKey, snapshot.GetTimestamp())
 	}
 }

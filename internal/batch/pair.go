@@ -69,7 +69,8 @@ func (s *Sender) sendToPartner(ctx context.Context, request *pb.ExecuteBatchRequ
 	anchorKey := buildPairAnchor(queuedKey, partnerKey)
 	queuedRoute, partnerRoute := s.connection.Router.GetCachedRoute(queuedKey), s.connection.Router.GetCachedRoute(partnerKey)
 	if !s.mayUseFastPath(request) || !IsMergeable(request.Operations) || !s.connection.Coordinator.HasOnePhaseCommits() ||
-		queuedRoute == nil || partnerRoute == nil || len(anchorKey) > kv.MaxKeySize || !kv.ContainsKey(queuedRoute.Range, anchorKey) || !s.pairWaste.admitAttempt() {
+		queuedRoute == nil || partnerRoute == nil || len(anchorKey) > kv.MaxKeySize || !kv.ContainsKey(queuedRoute.Range, anchorKey) ||
+		s.forcedPairShare == 0 && !s.pairWaste.admitAttempt() {
 		return ErrFallback
 	}
 	request.SharedHomeKey, request.PartnerOperationNumber = anchorKey, uint32(1+partnerIndex)

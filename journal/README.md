@@ -10,6 +10,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [hot-keys](hot-keys.md): Batches and reservations on contended keys.
 - [fast-path](fast-path.md): One-phase commits, and batches that their client coordinates.
 - [queued-commits](queued-commits.md): Hot keys on the fast path.
+- [hot-pairs](hot-pairs.md): Batches with two hot keys, pipelined rounds, and hot keys after a stall.
 - [transaction-cpu](transaction-cpu.md): What limits three saturated stores, and the CPU time of clients and of apply.
 - [entry-cpu](entry-cpu.md): Routine Raft messages without package raft, and other costs of an entry that is not batched.
 - [sequenced-values](sequenced-values.md): Sequence numbers and running balances in batches.

@@ -37,3 +37,15 @@ writers and scans still end a deferral, so the delay can be longer. That suits r
 
 The mark alone saves no entry, although each flush also suspends eight deferrals. Prewrites and commits alone are 1.9 commands. The difference in throughput
 was below the noise. The delay is 20 ms: with 50, a caller that rewrote its keys every 30 ms waited a further round trip in every ninth batch. A scan that merged locks into its rows was not built: scans are a tenth of the reads.
+
+## A busy node
+
+On 60 stores a range has about 20 commands a second, so most resolutions still took an entry of their own. A node with more than 12 entries in flight now defers for 120 ms. Callers
+that are bound by latency stay below that count. Three stores, 1,000 ranges and 8,000 transfers/s on 8 cores, alternately:
+
+| Delay | Entries for each transfer | Raft messages | Server CPU, us | Transfer p99, ms |
+| --- | --- | --- | --- | --- |
+| 20 ms | 2.52, 2.68 | 9.6, 10.2 | 665, 635 | 125, 93 |
+| 120 ms | 2.04, 2.07 | 7.8, 7.9 | 648, 636 | 136, 131 |
+
+Those cores were nearly saturated, and these runs resolve no difference in CPU time or latency.

@@ -129,7 +129,9 @@ func (c *operationsCall) commitInQueue() error {
 		if c.ranks.RecordContention(c.queuedHash); !isQueued {
 			return errHotKeyBusy
 		}
-		if !<-c.leaderSignal {
+		c.load.AddExemptRequests(1) // The wait for a hot key is no sign of overload.
+		isLeader = <-c.leaderSignal
+		if c.load.AddExemptRequests(-1); !isLeader {
 			return c.roundError
 		}
 	}

@@ -117,6 +117,8 @@ func (e *Executor) executePair(ctx context.Context, request *pb.ExecuteBatchRequ
 	case !e.pairs.joinQueue(c):
 		c.setFailure(errPairBacklog)
 	default:
+		e.Host.AddQueuedBatches(1)
+		defer e.Host.AddQueuedBatches(-1)
 		for <-c.signals == signalLead {
 			e.runPairGroup(c)
 		}

@@ -77,6 +77,8 @@ the 4,096 callers then wait for the intervals instead of the CPUs.
 | Writes in phase with the oracle's replies | Saves a read up to half an interval, but the replies vary by about as much. |
 
 ## Wrong guesses and limits
+- The budget first counted only a store's own writes. An overloaded store made 2,300 a second, below its budget, while it received 23,000 packets, so it must have stopped
+  asking its clients to wait. A store with under 20% idle time now derives its interval from the number of its clients.
 - One tick for all connections should have let the tunnel handle bursts. It saved a client 0.05 cores and a store nothing, and 60 packets in a row wait for each other.
 - Idle time does not show a saturated serial path, such as one tunnel thread on a machine with many idle CPUs, or a CPU quota on an idle host. The budget then stays
   at up to 8,000 writes for each CPU.

@@ -57,10 +57,10 @@ func (s *Server) GetChargedBufferSize() int64 { return s.memory.buffers.GetUsedS
 
 // SetWriteBudget must precede the first connection.
 func (s *Server) SetWriteBudget(writeRate float64) {
-	s.writeBudget.getWriteRate = func() float64 { return writeRate }
+	s.writeBudget.getWriteRate = func() (float64, bool) { return writeRate, false }
 }
 
 // SetWriteBudget must precede the first connection.
 func (p *Pool) SetWriteBudget(writeRate float64) {
-	p.writeBudget.getWriteRate = func() float64 { return writeRate }
+	p.writeBudget.getWriteRate = func() (float64, bool) { return writeRate, false }
 }

@@ -43,18 +43,22 @@ const (
 // writeBudget finds the interval at which the paced connections between clients and nodes, of one Pool or Server, together make
 // as many writes as getWriteRate allows.
 type writeBudget struct {
-	getWriteRate func() float64 // For each second. It is called under mutex.
-	interval     atomic.Int64   // At most minWriteInterval while the writes are within the budget.
+	// getWriteRate returns the writes for each second, and whether the machine has no spare CPU time. It is called under mutex.
+	getWriteRate func() (writeRate float64, isSaturated bool)
+
+	interval atomic.Int64 // At most minWriteInterval while the writes are within the budget.
 
 	mutex           sync.Mutex
 	windowStartTime time.Time
 	writeCount      int
+	clientCount     int // The connections of a Server that have written since windowStartTime.
 }
 
 func newWriteBudget() *writeBudget {
 	var meter idleMeter
-	return &writeBudget{getWriteRate: func() float64 {
-		return computeWriteRate(meter.measureIdleFraction(readCPUTicks()), runtime.GOMAXPROCS(0))
+	return &writeBudget{getWriteRate: func() (float64, bool) {
+		idleFraction := meter.measureIdleFraction(readCPUTicks())
+		return computeWriteRate(idleFraction, runtime.GOMAXPROCS(0)), idleFraction < reservedIdleFraction
 	}}
 }
 
@@ -64,19 +68,27 @@ func computeWriteRate(idleFraction float64, cpuCount int) float64 {
 
 func (b *writeBudget) getInterval() time.Duration { return time.Duration(b.interval.Load()) }
 
-func (b *writeBudget) recordWrite(now time.Time) {
+// recordWrite counts a write of p, before p.writeTime changes.
+func (b *writeBudget) recordWrite(p *writePacer, now time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.writeCount++
+	if p.isServer && !p.writeTime.After(b.windowStartTime) {
+		b.clientCount++
+	}
 	duration := now.Sub(b.windowStartTime)
 	if duration < budgetWindow {
 		return
 	}
 	// The square root damps the correction, because clients learn a Server's interval up to pongInterval late.
-	usage := float64(b.writeCount) / (duration.Seconds() * b.getWriteRate())
-	interval := float64(max(b.getInterval(), minWriteInterval)) * math.Sqrt(usage)
-	b.interval.Store(int64(min(time.Duration(interval), commitIntervalDivisor*maxWriteInterval)))
-	b.windowStartTime, b.writeCount = now, 0
+	writeRate, isSaturated := b.getWriteRate()
+	interval := max(b.getInterval(), minWriteInterval).Seconds() * math.Sqrt(float64(b.writeCount)/duration.Seconds()/writeRate)
+	if isSaturated {
+		// A starved Server writes seldom, however often its clients do, so its own writes would end their pacing.
+		interval = max(interval, commitIntervalDivisor*float64(b.clientCount)/writeRate)
+	}
+	b.interval.Store(int64(min(time.Duration(interval*float64(time.Second)), commitIntervalDivisor*maxWriteInterval)))
+	b.windowStartTime, b.writeCount, b.clientCount = now, 0, 0
 }
 
 // GetCommitInterval returns the interval that the Server's budget asks for the steps of a commit, or 0 if no client writes on a
@@ -132,6 +144,9 @@ func (p *writePacer) getFrameTime(method Method) time.Time {
 
 // recordWrite sets the times of the next write.
 func (p *writePacer) recordWrite(now time.Time) {
+	if p.budget != nil {
+		p.budget.recordWrite(p, now)
+	}
 	elapsed := min(now.Sub(p.writeTime), 4*busyWriteInterval)
 	if p.writeTime.IsZero() {
 		p.averageInterval = elapsed
@@ -139,9 +154,6 @@ func (p *writePacer) recordWrite(now time.Time) {
 	p.writeTime, p.promptTime = now, now
 	if p.averageInterval += (elapsed - p.averageInterval) / 16; p.averageInterval < busyWriteInterval {
 		p.promptTime = now.Add(minWriteInterval)
-	}
-	if p.budget != nil {
-		p.budget.recordWrite(now)
 	}
 	interval := p.getInterval()
 	p.commitTime, p.dueTime = p.computeWriteTime(interval/commitIntervalDivisor), p.computeWriteTime(interval)

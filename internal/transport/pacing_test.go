@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -57,6 +58,31 @@ func TestPongWithAnIntervalCountsAsAControlFrame(t *testing.T) {
 	for kind, expected := range map[FrameKind]Method{FramePong: 0, FrameReply: MethodKeepAlive} {
 		if method := getCountedMethod(EncodeFrame(FrameHeader{Kind: kind, Method: MethodKeepAlive})); method != expected {
 			t.Errorf("kind=%d counted_method=%d: expected %d", kind, method, expected)
+		}
+	}
+}
+
+func TestStarvedServerKeepsPacingItsClients(t *testing.T) {
+	const writeRate, starvedInterval = 3000, 40 * time.Millisecond // Each case writes less often than writeRate allows.
+	for _, testCase := range []struct {
+		connectionCount       int
+		isServer, isSaturated bool
+		expectedInterval      time.Duration
+	}{
+		{48, true, true, commitIntervalDivisor * maxWriteInterval},
+		{12, true, true, commitIntervalDivisor * 4 * time.Millisecond},
+		{48, true, false, 0},
+		{48, false, true, 0},
+	} {
+		budget := &writeBudget{getWriteRate: func() (float64, bool) { return writeRate, testCase.isSaturated }}
+		pacers := slices.Repeat([]writePacer{{budget: budget, isServer: testCase.isServer}}, testCase.connectionCount)
+		now := time.Unix(0, 0)
+		for index := range 50 * len(pacers) {
+			now = now.Add(starvedInterval / time.Duration(len(pacers)))
+			pacers[index%len(pacers)].recordWrite(now)
+		}
+		if interval := pacers[0].getInterval().Round(time.Millisecond); interval != testCase.expectedInterval {
+			t.Errorf("case=%+v interval=%v: expected %v", testCase, interval, testCase.expectedInterval)
 		}
 	}
 }

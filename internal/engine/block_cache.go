@@ -2,6 +2,7 @@ package engine
 
 import (
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -12,8 +13,11 @@ const (
 	// baseCacheSizePerProcessor gives each of Pebble's 4 shards for a processor room for a few filters of full tables.
 	baseCacheSizePerProcessor = 16 << 20
 	minCacheProcessorCount    = 8
-	// The filters and indexes of the ranges that a store leads take about one indexSizeDivisor-th of all its tables.
-	indexSizeDivisor = 128
+	// Filters and indexes take about one indexSizeDivisor-th of the tables. Up to maxIndexSize of that room is added to the
+	// base size, although small blocks may take it.
+	indexSizeDivisor, maxIndexSize = 32, 512 << 20
+	// maxLimitDuration keeps the metrics current. Under overload each reservation waits for the readers of every shard.
+	maxLimitDuration = 100 * time.Millisecond
 	// reservationUnit bounds the blocks that are evicted under one shard's mutex, for which nearly every read waits.
 	reservationUnit = 1 << 20
 	// Blocks leave one slackDivisor-th of the cache even to an empty shared cache, for the allocator's fragmentation.
@@ -42,15 +46,16 @@ func newBlockCache(maxSize int64, getSharedSize func() int64) *blockCache {
 func (c *blockCache) limitBlocks(metrics *pebble.Metrics) {
 	// Pebble keeps an entry for about as many evicted blocks as cached ones, and counts both.
 	const sizePerEntry = DataBlockSize / 2
-	minSize := c.baseSize + int64(metrics.Table.Local.LiveSize/indexSizeDivisor)
+	minSize := c.baseSize + int64(min(metrics.Table.Local.LiveSize/indexSizeDivisor, maxIndexSize))
 	blockSize := minSize + max(metrics.BlockCache.Size-metrics.BlockCache.Count*sizePerEntry, 0)
 	allocatedSize := int64(metrics.MemTable.Size + metrics.MemTable.ZombieSize) // Pebble has reserved it.
 	unitCount := int(max(c.MaxSize()-allocatedSize-blockSize, c.getSharedSize(), c.MaxSize()/slackDivisor) / reservationUnit)
-	for len(c.reservations) < unitCount {
-		c.reservations = append(c.reservations, c.Reserve(reservationUnit))
+	for startTime := time.Now(); len(c.reservations) != unitCount && time.Since(startTime) < maxLimitDuration; {
+		if count := len(c.reservations); count < unitCount {
+			c.reservations = append(c.reservations, c.Reserve(reservationUnit))
+		} else {
+			c.reservations[count-1]()
+			c.reservations = c.reservations[:count-1]
+		}
 	}
-	for _, release := range c.reservations[unitCount:] {
-		release()
-	}
-	c.reservations = c.reservations[:unitCount]
 }

@@ -2,7 +2,10 @@ package engine
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,7 +35,9 @@ func readThroughBlockCache(t *testing.T, baseSize, sharedSize int64, valueSize i
 	}
 	for index, key := range keys {
 		if index%(len(keys)/64) == 0 {
-			cache.limitBlocks(db.Metrics())
+			metrics := db.Metrics()
+			metrics.Table.Local.LiveSize = 0
+			synctest.Test(t, func(*testing.T) { cache.limitBlocks(metrics) }) // Virtual time never reaches maxLimitDuration.
 		}
 		_, closer, err := db.Get(key)
 		if err != nil {
@@ -56,14 +61,31 @@ func TestBlockCacheHoldsFewSmallBlocksButFillsWithLargeOnes(t *testing.T) {
 }
 
 func TestBlockCacheGrowsWithTheIndexesOfTheTables(t *testing.T) {
-	const maxSize, tableSize = 4 << 30, 100 << 30
-	cache, metrics := newBlockCache(maxSize, func() int64 { return 0 }), new(pebble.Metrics)
-	defer cache.Unref()
-	cache.baseSize, metrics.Table.Local.LiveSize = 128<<20, tableSize
-	cache.limitBlocks(metrics)
-	if size, expectedSize := maxSize-len(cache.reservations)*reservationUnit, 128<<20+800<<20; size != expectedSize {
-		t.Errorf("table_size=%d: blocks may take %d bytes: expected %d", tableSize, size, expectedSize)
-	}
+	synctest.Test(t, func(t *testing.T) { // Virtual time never reaches maxLimitDuration.
+		const maxSize, baseSize = 1 << 30, 128 << 20
+		cache, metrics := newBlockCache(maxSize, func() int64 { return 0 }), new(pebble.Metrics)
+		defer cache.Unref()
+		cache.baseSize = baseSize
+		for tableSize, expectedSize := range map[uint64]int{0: baseSize, 4 << 30: baseSize + 128<<20, 100 << 30: baseSize + maxIndexSize} {
+			metrics.Table.Local.LiveSize = tableSize
+			cache.limitBlocks(metrics)
+			if size := maxSize - len(cache.reservations)*reservationUnit; size != expectedSize {
+				t.Errorf("table_size=%d: blocks may take %d bytes: expected %d", tableSize, size, expectedSize)
+			}
+		}
+	})
+}
+
+func TestSlowReservationsAreLeftToTheNextCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reservationCount = 100
+		cache := newBlockCache(reservationUnit, func() int64 { return 0 })
+		defer cache.Unref()
+		cache.reservations = slices.Repeat([]func(){func() { time.Sleep(maxLimitDuration / 10) }}, reservationCount)
+		if cache.limitBlocks(new(pebble.Metrics)); len(cache.reservations) != reservationCount-10 {
+			t.Errorf("reservation_count=%d: expected %d", len(cache.reservations), reservationCount-10)
+		}
+	})
 }
 
 func TestManyTableReadsRequestASampleOfTheMetrics(t *testing.T) {

@@ -72,6 +72,7 @@ type cacheMiss struct {
 	fillToken    uint64
 	shouldFill   bool
 	isBackground bool
+	isLatched    bool // The caller may hold latches, for which other writes wait.
 }
 
 // GetValues appends the values of keys to response, until its size reaches the page size. It stops at a key whose
@@ -123,7 +124,7 @@ func (r *Range) readChunk(reader *pointReader, keys [][]byte, options *ReadOptio
 		}
 		newest, isHit, fillToken := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation.Load()}, &page.arena)
 		if !isHit || newest.commitTS > options.ReadTS {
-			reader.misses = append(reader.misses, cacheMiss{index, keyHash, fillToken, !isHit, options.IsBackground})
+			reader.misses = append(reader.misses, cacheMiss{index, keyHash, fillToken, !isHit, options.IsBackground, false})
 		}
 		response.Values, response.Found = append(response.Values, newest.value), append(response.Found, newest.hasValue)
 	}
@@ -165,7 +166,7 @@ func (r *Range) readMissedVersion(reader *pointReader, key []byte, miss *cacheMi
 			isSmall := r.engine.cache.fillVersion(&cacheKey{key, miss.keyHash, r.generation.Load()},
 				&version{newest.shortValue, newest.commitTS, newest.hasValue()}, miss.fillToken, miss.isBackground)
 			if isSmall && !miss.isBackground {
-				r.startReadAhead(key)
+				r.startReadAhead(key, !miss.isLatched)
 			}
 		}
 		if newest.commitTS <= readTS {
@@ -218,7 +219,7 @@ func (r *Range) GetLatestValue(key []byte) (LatestValue, *Lock, error) {
 		defer reader.release()
 		reader.restrictToVersions(key)
 		var err error
-		miss := cacheMiss{keyHash: keyHash, fillToken: fillToken, shouldFill: true}
+		miss := cacheMiss{keyHash: keyHash, fillToken: fillToken, shouldFill: true, isLatched: true}
 		if newest, err = r.readMissedVersion(reader, key, &miss, maxTimestamp, &arena); err != nil {
 			return LatestValue{}, nil, err
 		}

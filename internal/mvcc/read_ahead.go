@@ -19,8 +19,8 @@ const (
 	// The read-aheads of an engine take at most one in readAheadProcessorDivisor processors.
 	readAheadProcessorDivisor = 4
 	// Under overload those goroutines wait in the run queue behind the requests, so the cache would fill most slowly when its
-	// misses cost most. One in inlineReadAheadInterval misses of a range then runs a read-ahead itself, which costs
-	// about twice as much as those misses.
+	// misses cost most. One in inlineReadAheadInterval misses of a range then runs a read-ahead itself, unless
+	// it holds latches. See journal/aged-latency.md.
 	inlineReadAheadInterval = 8
 )
 
@@ -45,9 +45,9 @@ func (l *readAheadLimiter) tryAcquireSlot() bool {
 	return count < l.maxRunningCount && l.runningCount.CompareAndSwap(count, count+1)
 }
 
-// startReadAhead follows a miss on key, whose value fits the free space of the version cache. Only under overload does it
-// wait for a read-ahead.
-func (r *Range) startReadAhead(key []byte) {
+// startReadAhead follows a miss on key, whose value fits the free space of the version cache. It waits for a read-ahead
+// only if mayWait, and under overload.
+func (r *Range) startReadAhead(key []byte, mayWait bool) {
 	e, missCount := r.engine, r.smallMissCount.Add(1)
 	switch {
 	case missCount < readAheadMissCount && !areBackgroundReadsEager:
@@ -57,7 +57,7 @@ func (r *Range) startReadAhead(key []byte) {
 			defer e.readAheads.runningCount.Add(-1)
 			r.runReadAhead(startKey)
 		})
-	case missCount%inlineReadAheadInterval == 0 && e.config.WasOverloaded():
+	case mayWait && missCount%inlineReadAheadInterval == 0 && e.config.WasOverloaded():
 		r.runReadAhead(kv.GetNextKey(key))
 	}
 }

@@ -75,6 +75,20 @@ func TestMissesWarmTheCacheThemselvesOnlyUnderOverload(t *testing.T) {
 	}
 }
 
+func TestLatchedReadsRunNoReadAhead(t *testing.T) {
+	config := newConfig(vfs.NewMem())
+	config.WasOverloaded = func() bool { return true }
+	f := newFixtureWithConfig(t, config)
+	keys := f.writeColdRows(4*readAheadMissCount, 0)
+	for _, key := range keys {
+		_, _, err := f.GetLatestValue(key)
+		requireNoError(t, err)
+	}
+	if hitCount := f.engine.cache.getStatistics().hitCount; hitCount != 0 {
+		t.Fatalf("hit_count=%d: expected 0", hitCount)
+	}
+}
+
 func TestReadAheadResumesWhereTheLastOneReachedItsLimit(t *testing.T) {
 	f := newFixture(t)
 	keys := f.writeColdRows(3*maxReadAheadKeyCount, 0)

@@ -40,7 +40,7 @@ Waiting 8 ms *lowers* the latency, because it empties the queues of the tunnel. 
 | The signal | The machine's idle time | The process sees half of a packet's cost. A fixed budget would also delay requests on idle machines with cheap packets. |
 | Who waits | The client. The store asks for its interval in its pongs. | Only the store knows how many clients it has. |
 | Replies | One write for each write of the client, once its reads are served | A read then waits once, and each packet carries the other side's acknowledgement. On one machine with a tunnel of 3 ms, the read median was 24 ms, against 30 ms with a timer on both sides. |
-| Commits | A third of the interval | A transfer has four waits, and a read one. In virtual time, for the same writes, a commit step's median wait fell from 7.4 to 1.6 ms, and a read's rose by 1.7 ms. |
+| Commits | A sixth of the interval | A transfer has four waits, and a read one. In virtual time, with a third and for the same writes, a commit step's median wait fell from 7.4 to 1.6 ms, and a read's rose by 1.7 ms. |
 | Timestamps, and calls between nodes | No budget | The oracle's callers pace themselves. Hot keys wait for the calls between stores. |
 | Raft | Only proposals wait | Paced turns and syncs delayed a commit at five points. Appends that leave in batches are synced and acknowledged in batches anyway. |
 | The lazy follower | Committed entries wait 50 ms on a busy loop | A range gets an entry every 30 ms, so a flush every 20 ms merged little. |
@@ -54,6 +54,22 @@ With the budget, paced proposals and the longer deferral, on other hosts with a 
 | Transfer at 80,000/s | 77/228 | 64/160 |
 | Replication of a command, p50 | 22 ms | 11 ms |
 | Raft messages for a transfer at 80,000/s | 9.4 | 7.3 |
+
+The constants were then varied in the same way, on a third cluster, with one period of 4 s for each figure. These are medians in ms. The p99s were 180 to 300 ms
+at 80,000/s and 330 to 520 ms at 144,000/s, and followed the hosts more than the variants. Periods with a client's backlog are omitted.
+
+| Variant | At 80,000/s: transfer | Read | At 144,000/s: transfer | Read |
+| --- | --- | --- | --- | --- |
+| Commits wait a third of the interval, proposals two round trips | 55.9 | 23.6 | 77.8 | 23.8 |
+| Commits wait the whole interval | 61.4 | 23.2 | 76.2 | 22.4 |
+| **Commits wait a sixth** | 49.9 | 23.1 | 79.5 | 24.6 |
+| 60% of the budget | 65.1, 63.9 | 25.3, 25.1 | 85.3 | 25.3 |
+| 160% of the budget | 56.0 | 23.6 | 79.0 | 25.9 |
+| **Proposals 2 ms apart**, which is one round trip | 53.7 | 24.0 | 82.8 | 25.8 |
+| The same, without the 1 ms between turns | 53.8 | 24.3 | 109.6 | 41.6 |
+| Proposals 6 ms and turns 2 ms apart | 60.6 | 25.4 | | |
+
+Under a higher load, proposals wait for half of the commits' interval. The two chosen variants were not measured together.
 
 On one machine of 32 vCPUs, where connections are not paced, the change is neutral. Alternating runs, in transfers/s; the first pair had a contended host:
 

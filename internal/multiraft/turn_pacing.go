@@ -13,12 +13,11 @@ const (
 	// The queueing delay is the part of a round trip beyond floorFactor times its lowest value, which allows for the network's jitter.
 	floorFactor = 3
 
-	// A proposal waits for up to queueingFactor times a queueing delay of at least minQueueingDelay, or roundTripFactor times a
+	// A proposal waits for up to queueingFactor times a queueing delay of at least minQueueingDelay, or for a
 	// lowest round trip of at least minSlowRoundTrip.
 	minQueueingDelay    = 700 * time.Microsecond
 	queueingFactor      = 4
 	minSlowRoundTrip    = time.Millisecond
-	roundTripFactor     = 2
 	maxProposalInterval = 3500 * time.Microsecond
 
 	// A loop is busy if it gets minBusyInputCount messages and commands in pacedTurnInterval, on average.
@@ -98,7 +97,7 @@ func computeProposalInterval(peers []*peer, commitInterval time.Duration) time.D
 			interval = queueingFactor * queueingDelay
 		}
 		if floor >= minSlowRoundTrip {
-			interval = max(interval, roundTripFactor*floor)
+			interval = max(interval, floor)
 		}
 		intervals = append(intervals, min(interval, maxProposalInterval))
 	}

@@ -97,7 +97,9 @@ func TestHeldProposalNeedsNoFurtherInput(t *testing.T) {
 		}
 		time.Sleep(idleConvergenceTime)
 		l := leader.group.loop
-		l.postTask(func() { l.pacer.proposalInterval, l.pacer.proposalTime = maxProposalInterval, l.now.Add(-time.Nanosecond) })
+		l.postTask(func() {
+			l.pacer.proposalInterval, l.pacer.proposalTime = maxProposalInterval, l.now.Add(-time.Nanosecond)
+		})
 		if latency, limit := measureProposal(t, leader), roundTrip+maxProposalInterval+pacedTurnInterval; latency > limit {
 			t.Errorf("latency=%v: expected at most %v", latency, limit)
 		}

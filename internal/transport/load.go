@@ -24,7 +24,7 @@ func isQueuedWork(method Method) bool {
 // server asks for, in units of pongIntervalUnit. A caller of an earlier release ignores both.
 const (
 	congestionMark   Method = 1
-	pongIntervalUnit        = 500 * time.Microsecond
+	pongIntervalUnit        = time.Millisecond
 )
 
 // pushPeriodicPong requires c.mutex.

@@ -28,7 +28,7 @@ const (
 
 	// A frame waits for the budget's interval, divided by commitIntervalDivisor under rule 4. The result is at most
 	// maxIntervalRoundTripCount round trips, and at most maxWriteInterval.
-	commitIntervalDivisor     = 3
+	commitIntervalDivisor     = 6
 	maxIntervalRoundTripCount = 8
 	maxWriteInterval          = 16 * time.Millisecond
 

@@ -85,7 +85,7 @@ Symmetry and the pruning of states that can reach no violation took four voters 
 | 6 | 0, 0, 1, 1 | 20,160 | In CI |
 | 3 | 2, 1, 2, 2 | 793,992 | With `-exhaustive` |
 | 5 | 1, 0, 1, 1 | 2,994,688 | With `-exhaustive` |
-| 5 | 0, 0, 2, 1 | 2,918,444 | With `-exhaustive` |
+| 5 | 0, 0, 2, 1 | 2,918,412 | With `-exhaustive` |
 | 6 | 0, 0, 2, 0 | 431,915 | With `-exhaustive` |
 | 5, with old memberships | 0, 0, 2, 1 | 10,871,035 | With `-exhaustive` |
 | 6, with old memberships | 0, 0, 2, 0 | 1,716,693 | With `-exhaustive` |
@@ -105,8 +105,8 @@ A model with a lost voter keeps each comparison to its end, since a loss can sus
 | `writer_nonce`, in a model of one store's fence record | A valid stop record is rejected. |
 | Its comparison, its absence in the first update of a start, and the versions of a meta epoch | An outdated stop record is accepted. |
 
-With all rules, five voters with an old disk, a loss and a fence lost no commit, with or without old memberships (466,341 and 256,776 states), and neither did two old disks with
-lowered floors (665,264). Those runs preceded the lifting of a fence for a promise. An old disk, a loss and a graceful stop in any order did not finish in 50 s; one order
+With all rules, five voters with an old disk, a loss and a fence lost no commit, with or without old memberships (472,893 and 256,776 states), and neither did two old disks with
+lowered floors (665,264). Only the second run preceded the lifting of a fence for a promise. An old disk, a loss and a graceful stop in any order did not finish in 50 s; one order
 with a fence did. The model has no lagging holder with an old membership, so only a test covers the round for a group that is named later.
 
 The model had made a response provisional beside any second-hand floor, which the code does only if that floor exceeds the reported end. It now follows the code.

@@ -150,3 +150,5 @@ No seed had run any of the three.
 | A continuous blind transaction reports an unknown outcome as an abort | 4 of 24, through the history checker |
 | A round of several batches does not lock its queued key | 10 of 24, first through the earlier check of bursts |
 | A round does not mark its later primaries during the fetch | 1 of 24, also through that check |
+
+With all three, 608 seeds from 70000, 80000 and 90000 on passed, and none failed. They ran on successive builds.

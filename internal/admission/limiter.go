@@ -48,10 +48,11 @@ type Limiter struct {
 
 	isControlling atomic.Bool
 	// The controller sets these.
-	limit          atomic.Int64
-	ceiling        atomic.Int64 // A second limit, which follows the calls in flight. See minCeiling.
-	maxWaiterCount atomic.Int64
-	startInterval  atomic.Int64 // Mean nanoseconds between two admissions.
+	limit               atomic.Int64
+	ceiling             atomic.Int64 // A second limit, which follows the calls in flight. See minCeiling.
+	maxWaiterCount      atomic.Int64
+	isMinorityCongested atomic.Bool  // See loadSample.
+	startInterval       atomic.Int64 // Mean nanoseconds between two admissions.
 
 	waiterCount    atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
 	excludedCount  atomic.Int64  // Of the calls in flight. See Exclusion.
@@ -142,9 +143,9 @@ func (l *Limiter) FinishCall() {
 }
 
 // RecordRejection records that an overloaded store has rejected a request. The result is false if too few calls are in
-// flight for a limit.
+// flight for a limit, or if too few stores are overloaded.
 func (l *Limiter) RecordRejection() (isPaced bool) {
-	isPaced = l.isControlling.Load()
+	isPaced = l.isControlling.Load() && !l.isMinorityCongested.Load()
 	if l.rejectionCount.Add(1); isPaced && l.limit.Load() == noLimit {
 		syncutil.SendSignal(l.limitRequests)
 	}

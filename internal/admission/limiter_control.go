@@ -27,8 +27,10 @@ const (
 	// otherwise raise the limit sevenfold in front of saturated stores.
 	roundTripGrowthDivisor = 4
 	// Among many stores one is usually congested, and it protects itself. A limit would delay the calls to all others, so it takes
-	// one congested store in congestedStoreDivisor, or one rejection for each rejectionDivisor calls that finish.
-	congestedStoreDivisor = 5
+	// one congested store in congestedStoreDivisor, or one rejection for each rejectionDivisor calls that finish. Rejections count only if
+	// they may come from that many stores. In a cluster of up to maxSmallStoreCount stores, one suffices.
+	congestedStoreDivisor = 3
+	maxSmallStoreCount    = 5
 	rejectionDivisor      = 32
 	// A call also spends about runQueueWaitsPerCall delays of the run queue in the client, which extend maxLatency by up to twice
 	// maxClientLatency. Where arrivals fill that queue, a limit that ignored them would lower the throughput, and so itself.
@@ -68,17 +70,18 @@ const (
 
 // loadSample describes one control interval.
 type loadSample struct {
-	duration         time.Duration
-	runQueueDelay    time.Duration // The mean.
-	roundTrip        time.Duration // To the oracle, at the end.
-	inFlightCount    float64       // The mean.
-	rejectionCount   int64
-	finishedCount    int64 // An estimate of the new work that has finished without a rejection.
-	lateCount        int64 // The new work that the long queue has rejected.
-	waiterCount      int64 // At the end.
-	hasStandingQueue bool  // Every probe found waiters.
-	isOracleStalled  bool  // Hardly any call has finished, and the oracle does not respond.
-	isCongested      bool  // See congestedStoreDivisor.
+	duration            time.Duration
+	runQueueDelay       time.Duration // The mean.
+	roundTrip           time.Duration // To the oracle, at the end.
+	inFlightCount       float64       // The mean.
+	rejectionCount      int64
+	finishedCount       int64 // An estimate of the new work that has finished without a rejection.
+	lateCount           int64 // The new work that the long queue has rejected.
+	waiterCount         int64 // At the end.
+	hasStandingQueue    bool  // Every probe found waiters.
+	isOracleStalled     bool  // Hardly any call has finished, and the oracle does not respond.
+	isCongested         bool  // See congestedStoreDivisor.
+	isMinorityCongested bool  // Fewer stores are congested, but some are.
 }
 
 // isCPUSaturated ignores busy CPUs while the calls hardly finish. They then wait for an unavailable range, and the load on
@@ -92,13 +95,15 @@ func (s loadSample) isStalled() bool {
 }
 
 func (s loadSample) hasManyRejections() bool {
-	return s.rejectionCount*rejectionDivisor > s.finishedCount
+
+	return s.rejectionCount*rejectionDivisor > s.finishedCount && !s.isMinorityCongested
+
 }
 
 // isShareCongested reports whether markCount marks within duration come from one in congestedStoreDivisor of storeCount stores.
 // A congested store sends a mark in each controlInterval.
 func isShareCongested(markCount int64, duration time.Duration, storeCount int) bool {
-	return markCount > 0 && (storeCount <= congestedStoreDivisor ||
+	return markCount > 0 && (storeCount <= maxSmallStoreCount ||
 		time.Duration(markCount)*controlInterval*congestedStoreDivisor >= time.Duration(storeCount)*duration)
 }
 
@@ -114,10 +119,11 @@ type controlState struct {
 	throughput    float64 // New work per second. It rises fast and falls slowly.
 
 	// From the last sample.
-	isOracleStalled, isCongested bool
-	runQueueDelay, clientLatency time.Duration
-	roundTrip, networkLatency    time.Duration
+	isOracleStalled, isCongested, isMinorityCongested bool
+	runQueueDelay, clientLatency                      time.Duration
+	roundTrip, networkLatency                         time.Duration
 
+	hadMarks      bool          // The last interval had a mark of congestion.
 	storeSignTime time.Duration // The remainder of storeSignMemory.
 
 	standingTime    time.Duration // Since the queue was last empty, without the delays of the controller itself.
@@ -127,7 +133,7 @@ type controlState struct {
 
 // updateState lowers the limit after a sign of overload, and otherwise raises it.
 func (s *controlState) updateState(sample loadSample) {
-	s.isOracleStalled, s.isCongested = sample.isOracleStalled, sample.isCongested
+	s.isOracleStalled, s.isCongested, s.isMinorityCongested = sample.isOracleStalled, sample.isCongested, sample.isMinorityCongested
 	sustainedDelay := min(sample.runQueueDelay, s.runQueueDelay) // One collection can delay a whole interval.
 	s.runQueueDelay, s.clientLatency = sample.runQueueDelay, min(runQueueWaitsPerCall*max(sustainedDelay-maxRunQueueDelay, 0), maxClientLatency)
 	s.roundTrip = min(sample.roundTrip, max(s.roundTrip, time.Millisecond)*(roundTripGrowthDivisor+1)/roundTripGrowthDivisor)
@@ -272,6 +278,7 @@ func (l *Limiter) applyState(state *controlState) {
 		minThroughput = 1
 	}
 	l.maxWaiterCount.Store(maxWaiterCount)
+	l.isMinorityCongested.Store(state.isMinorityCongested)
 	startInterval := int64(float64(time.Second) / max(state.throughput, minThroughput))
 	if state.isOracleStalled { // A rejection would report an overload.
 		startInterval = 0
@@ -319,9 +326,16 @@ func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen boo
 	}
 	sample.waiterCount, sample.roundTrip = l.waiterCount.Load(), l.signals.GetRoundTrip()
 	sample.finishedCount, sample.duration = l.measureProgress()
-	sample.isCongested = isShareCongested(l.signals.GetCongestionCount()-congestionCount, sample.duration, l.signals.GetStoreCount())
+	markCount := l.signals.GetCongestionCount() - congestionCount
+	sample.isCongested = isShareCongested(markCount, sample.duration, l.signals.GetStoreCount())
+	// A mark can miss an interval, so rejections keep the previous explanation.
+	hasRejections := l.rejectionCount.Load() > 0
+	sample.isMinorityCongested = !sample.isCongested && (markCount > 0 || state.hadMarks && state.isMinorityCongested && hasRejections)
+	state.hadMarks = markCount > 0
 	sample.isOracleStalled = sample.isStalled() && l.signals.CheckOracle() != nil
 	sample.rejectionCount, sample.lateCount = l.rejectionCount.Swap(0), l.lateCount.Swap(0)
-	sample.finishedCount = max(sample.finishedCount-sample.rejectionCount, 0)
+	if !sample.isMinorityCongested { // Otherwise most rejections are repeated ones of a few calls.
+		sample.finishedCount = max(sample.finishedCount-sample.rejectionCount, 0)
+	}
 	return sample, true
 }

@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -53,9 +55,32 @@ func TestFewCongestedStoresAreNoSignOfOverload(t *testing.T) {
 		markCount   int64
 		storeCount  int
 		isCongested bool
-	}{{0, 3, false}, {1, 3, true}, {8, 60, false}, {20, 60, true}} {
+	}{{0, 3, false}, {1, 3, true}, {8, 60, false}, {25, 60, true}} {
 		if isShareCongested(test.markCount, controlInterval, test.storeCount) != test.isCongested {
 			t.Errorf("%+v: got the opposite", test)
 		}
+	}
+}
+
+func TestRejectionsByOneOfManyStoresSetNoLimit(t *testing.T) {
+	for congestedCount, isLimited := range map[int64]bool{0: true, 1: false, 30: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var markCount atomic.Int64
+			l := newTestLimiter()
+			defer l.Close()
+			l.signals.GetCongestionCount, l.signals.GetStoreCount = markCount.Load, func() int { return 60 }
+			for range 2 * minLimit {
+				l.StartCall()
+			}
+			time.Sleep(controlInterval / 2)
+			for range 2 * releaseIntervals {
+				markCount.Add(congestedCount)
+				l.RecordRejection()
+				time.Sleep(controlInterval)
+			}
+			if limit := l.limit.Load(); limit != noLimit != isLimited {
+				t.Errorf("congested_count=%d of 60 stores: limit=%d: expected is_limited=%t", congestedCount, limit, isLimited)
+			}
+		})
 	}
 }

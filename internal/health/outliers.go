@@ -54,6 +54,7 @@ type Node struct {
 	SyncLatency       time.Duration
 	CPUUsage          float64 // In CPUs.
 	CPUCount          int
+	OverloadLevel     OverloadLevel
 	// The requests per second that clients send to the node, and to others that forward them to it.
 	DirectRate, ForwardedRate float64
 	// WasAvoided means that the node has an earlier verdict to avoid leadership. A Tracker that has none adopts it.

@@ -31,6 +31,7 @@ func AddRoundTrip(report *pb.HealthReport, peerID kv.NodeID, sampler *Sampler, n
 func DecodeNode(nodeID kv.NodeID, report *pb.HealthReport) Node {
 	return Node{
 		ID: nodeID, CPUUsage: float64(report.GetCpuUsageMillicores()) / 1000, CPUCount: int(report.GetCpuCount()),
+		OverloadLevel:     min(OverloadLevel(report.GetOverloadLevel()), OverloadRejecting),
 		DirectRate:        float64(report.GetClientTraffic().GetDirectRate()),
 		SchedulingLatency: decodeDuration(report.GetSchedulingLatencyUs()), SyncLatency: decodeDuration(report.GetSyncLatencyUs()),
 	}

@@ -88,6 +88,8 @@ type history struct {
 	relapseCount int
 	flapCount    int
 
+	overloadReduction float64 // The least LeaderReduction. See recordOverload.
+
 	// Until toleranceEndTime, an excess of up to toleratedExcess is attributed to the node's load. See findLoadExcess.
 	toleratedExcess  time.Duration
 	toleranceEndTime time.Time
@@ -101,6 +103,7 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 	}
 	elapsed, outliers := min(now.Sub(t.updateTime), maxUpdateStep), FindOutliers(measurements)
 	t.updateTime = now
+	relievedLevel := findRelievedLevel(measurements.Nodes)
 	var running []*history
 	var confirmedIDs []kv.NodeID
 	for _, node := range measurements.Nodes {
@@ -113,6 +116,7 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 			t.histories[node.ID] = h
 		}
 		running = append(running, h)
+		h.recordOverload(node.OverloadLevel, relievedLevel, elapsed)
 		if h.recordMeasurement(outliers[node.ID], elapsed, now); !h.isSlow && h.evidence == confirmationDelay {
 			confirmedIDs = append(confirmedIDs, node.ID)
 		}
@@ -129,7 +133,10 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 	maps.DeleteFunc(t.histories, func(_ kv.NodeID, h *history) bool { return now.Sub(h.seenTime) > relapseMemory })
 	verdicts := make(map[kv.NodeID]Verdict, len(running))
 	for _, node := range measurements.Nodes {
-		verdicts[node.ID] = t.histories[node.ID].getVerdict(now)
+		h := t.histories[node.ID]
+		verdict := h.getVerdict(now)
+		verdict.LeaderReduction = max(verdict.LeaderReduction, h.overloadReduction)
+		verdicts[node.ID] = verdict
 	}
 	return verdicts
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/health"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
@@ -49,9 +50,10 @@ type reporter struct {
 	reachabilityFault atomic.Pointer[string]                  // From the last response, or nil before the first.
 
 	// Owned by sendHeartbeats.
-	directoryTerm uint64 // The term of the directory for which every led range is marked or reported.
-	reportedTerm  uint64 // The term of the directory for which every led range is reported.
-	traffic       trafficMeter
+	directoryTerm  uint64 // The term of the directory for which every led range is marked or reported.
+	reportedTerm   uint64 // The term of the directory for which every led range is reported.
+	traffic        trafficMeter
+	rejectionCount int64 // Of the Shedder, at the last heartbeat.
 	// The results of the last scanReplicas.
 	scanTime    time.Time
 	leaderCount uint32
@@ -153,6 +155,7 @@ func (s *store) sendHeartbeat() error {
 		HealthReport: s.host.CreateHealthReport(), EventReport: s.pool.Events.TakeReport(),
 	}
 	request.HealthReport.ClientTraffic = s.reporter.traffic.measureTraffic(s.listener)
+	request.HealthReport.OverloadLevel = uint32(s.measureOverload())
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)
 	s.reporter.takeSpans(request)
@@ -171,6 +174,18 @@ func (s *store) sendHeartbeat() error {
 	s.reporter.unansweredSince.Store(nil)
 	s.reporter.reportedTerm = request.DirectoryTerm
 	return s.applyHeartbeatResponse(response)
+}
+
+// measureOverload covers the time since its previous call.
+func (s *store) measureOverload() health.OverloadLevel {
+	previousCount := s.reporter.rejectionCount
+	switch s.reporter.rejectionCount = s.shedder.GetRejectionCount(); {
+	case s.reporter.rejectionCount > previousCount:
+		return health.OverloadRejecting
+	case s.load.IsCongested():
+		return health.OverloadCongested
+	}
+	return health.OverloadNone
 }
 
 // describeStore sets the statistics, and the serving and leaderless ranges of request.

@@ -92,6 +92,7 @@ type HealthReport struct {
 	SyncLatencyUs       uint32                 `protobuf:"varint,3,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
 	CpuUsageMillicores  uint32                 `protobuf:"varint,4,opt,name=cpu_usage_millicores,json=cpuUsageMillicores,proto3" json:"cpu_usage_millicores,omitempty"`
 	CpuCount            uint32                 `protobuf:"varint,5,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	OverloadLevel       uint32                 `protobuf:"varint,6,opt,name=overload_level,json=overloadLevel,proto3" json:"overload_level,omitempty"`  // Of a store: 1 if its requests wait for the CPUs, and 2 if it has rejected some since its last report.
 	ClientTraffic       *ClientTraffic         `protobuf:"bytes,270,opt,name=client_traffic,json=clientTraffic,proto3" json:"client_traffic,omitempty"` // Only a store sets it.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -158,6 +159,13 @@ func (x *HealthReport) GetCpuUsageMillicores() uint32 {
 func (x *HealthReport) GetCpuCount() uint32 {
 	if x != nil {
 		return x.CpuCount
+	}
+	return 0
+}
+
+func (x *HealthReport) GetOverloadLevel() uint32 {
+	if x != nil {
+		return x.OverloadLevel
 	}
 	return 0
 }
@@ -413,14 +421,15 @@ const file_perkvpb_health_proto_rawDesc = "" +
 	"\ftimestamp_us\x18\x01 \x01(\x04R\vtimestampUs\x12.\n" +
 	"\x13echoed_timestamp_us\x18\x02 \x01(\x04R\x11echoedTimestampUs\x12 \n" +
 	"\fhold_time_us\x18\x03 \x01(\x04R\n" +
-	"holdTimeUs\"\xbe\x02\n" +
+	"holdTimeUs\"\xe5\x02\n" +
 	"\fHealthReport\x12=\n" +
 	"\vround_trips\x18\x01 \x03(\v2\x1c.perkv.cluster.PeerRoundTripR\n" +
 	"roundTrips\x122\n" +
 	"\x15scheduling_latency_us\x18\x02 \x01(\rR\x13schedulingLatencyUs\x12&\n" +
 	"\x0fsync_latency_us\x18\x03 \x01(\rR\rsyncLatencyUs\x120\n" +
 	"\x14cpu_usage_millicores\x18\x04 \x01(\rR\x12cpuUsageMillicores\x12\x1b\n" +
-	"\tcpu_count\x18\x05 \x01(\rR\bcpuCount\x12D\n" +
+	"\tcpu_count\x18\x05 \x01(\rR\bcpuCount\x12%\n" +
+	"\x0eoverload_level\x18\x06 \x01(\rR\roverloadLevel\x12D\n" +
 	"\x0eclient_traffic\x18\x8e\x02 \x01(\v2\x1c.perkv.cluster.ClientTrafficR\rclientTraffic\"o\n" +
 	"\rClientTraffic\x12\x1f\n" +
 	"\vdirect_rate\x18\x01 \x01(\rR\n" +

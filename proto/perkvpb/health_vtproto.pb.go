@@ -50,6 +50,7 @@ func (m *HealthReport) CloneVT() *HealthReport {
 	r.SyncLatencyUs = m.SyncLatencyUs
 	r.CpuUsageMillicores = m.CpuUsageMillicores
 	r.CpuCount = m.CpuCount
+	r.OverloadLevel = m.OverloadLevel
 	r.ClientTraffic = m.ClientTraffic.CloneVT()
 	if rhs := m.RoundTrips; rhs != nil {
 		tmpContainer := make([]*PeerRoundTrip, len(rhs))
@@ -208,6 +209,9 @@ func (this *HealthReport) EqualVT(that *HealthReport) bool {
 		return false
 	}
 	if this.CpuCount != that.CpuCount {
+		return false
+	}
+	if this.OverloadLevel != that.OverloadLevel {
 		return false
 	}
 	if !this.ClientTraffic.EqualVT(that.ClientTraffic) {
@@ -423,6 +427,11 @@ func (m *HealthReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.OverloadLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverloadLevel))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.CpuCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuCount))
@@ -702,6 +711,9 @@ func (m *HealthReport) SizeVT() (n int) {
 	}
 	if m.CpuCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuCount))
+	}
+	if m.OverloadLevel != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverloadLevel))
 	}
 	if m.ClientTraffic != nil {
 		l = m.ClientTraffic.SizeVT()
@@ -1033,6 +1045,25 @@ func (m *HealthReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CpuCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverloadLevel", wireType)
+			}
+			m.OverloadLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverloadLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1797,6 +1828,25 @@ func (m *HealthReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CpuCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverloadLevel", wireType)
+			}
+			m.OverloadLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverloadLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,10 +3,16 @@
 The history checker and the fault tests were written together with the code that they test. This check started again
 from the documentation: a new list of promises, a new recorder and checker (`test/audit`), and a review of the code.
 
+This repeats every check marked A below for ten minutes, with three and with five replicas. Its argument is a build of the previous release, `a125263`.
+
+```sh
+test/audit/run.sh PREVIOUS_PERKV 10m
+```
+
 ## Promises
 
 A is checked by the audit on every run; A* was added for the [final check](#final-check), and A** for the
-[check of `0fb6364`](#check-of-0fb6364). A*** was added for the [check of the fault model](#check-of-the-fault-model), and F is checked there on the
+[check of `0fb6364`](#check-of-0fb6364), and A+ for the [check of every feature](#check-of-every-feature). A*** was added for the [check of the fault model](#check-of-the-fault-model), and F is checked there on the
 record of the history driver. R has no check in the audit: it was
 checked by reading the code in the reviews below, and has directed tests elsewhere. N has neither here. For the final check, a model
 that had written none of the code made the list again from the design and the documentation, before it read the earlier one.
@@ -44,7 +50,13 @@ that had written none of the code made the list again from the design and the do
 | | A token resolves to the same result after version GC, and does not expire within the outcome retention | A***, F; for TiKV only the result |
 | | `RunTransaction` repeats its function only after an abort | A |
 | Batches | All or none, in order, at most once, with the reported values, ordered by `CommitTS` and `Sequence` | A |
-| | A failed condition held during the call, with the reported value; no batch fails with a conflict | A, for each key by itself |
+| | A failed condition held during the call, with the reported value; no batch fails with a conflict | A |
+| | That failure and the success of all earlier operations held at one point, so a repeated payment fails at its first insert | A+ |
+| | The same on the fast path, in rounds that share a command or overlap, for a pair of busy keys, and at an overlap home | A+ |
+| | Sequenced entries have no gap, and end with their balances | A |
+| | Low priority changes no result | A+ |
+| Key filters | An inserted key is never read as absent or inserted again, across loads, splits and leader changes | A+ |
+| `DeleteRange` | It deletes the rows from before the call, and keeps later ones | A |
 | | A batch over 1 MiB or 1,024 operations has the same result | A* |
 | | An overflow, or a value of another length, fails an addition | A**; N |
 | | The idempotent transfer of `docs/payments.md` pays once | R, finding 4 |
@@ -63,12 +75,25 @@ that had written none of the code made the list again from the design and the do
 | | The same through grpc-go's server, and with JSON over HTTP/1.1 | A** |
 | TiKV | The same data and isolation; commits at the client's timestamp; `GetTxnStatus` settles an unknown outcome | A |
 | | A single get is right; the timestamp 2^64-1 reads the newest data; an empty value is never reported as absent | A*, finding 3 |
+| | The same with one-phase commit, whose unknown outcome is never reported as a failure | A+ |
 | | `DeleteRange` keeps older snapshots; unsupported calls fail | R; N |
 | Backup | A restored backup equals the snapshot at its timestamp | A |
 | | A restored cluster refuses the backup's timestamp, and issues later ones | A*, which found a violation |
 | | A damaged backup changes nothing; an interrupted restore continues; the old cluster's tokens are refused | R; R; N |
+| | A restore of any time in a continuous backup equals the snapshot at that time, also after kills of the backup | A+ |
+| Change feed | Each commit arrives once, in order, with its previous value and by its resolved timestamp, also after a resumption and through `WatchPage` | A+, F |
+| | A feed over a rebuilt range ends with `ErrSnapshotTooOld` | N; directed tests |
+| Standby | Each snapshot equals the primary at one timestamp, and none goes back; writes fail | A+ |
+| | A promotion has exactly the commits up to its timestamp; that covers all of them if the backup has exited with 0 | A+ |
+| | A promotion with `--source-endpoints` loses no acknowledged commit, and the old primary acknowledges no later one | A+ |
+| Revert | The keys of the window return to their values; a later or racing write stays | A+ |
+| Recovery | `recover apply` loses nothing outside its spans or up to their `complete_ts`, and lists every partial transaction | A+ |
+| | `recover meta` loses no commit and repeats no timestamp; both raise an incident | A+ |
+| | Lost nodes that return are fenced | N; directed tests |
+| Settings | A change of the range size or the GC retention under faults stays in effect | A+ |
 | Full disk | Reads, deletes, commits and GC continue | R, finding 5 |
-| Upgrade | No call fails in a rolling upgrade; a node in maintenance loses no replica; `--cluster-id` excludes other clusters | N; directed tests on real processes |
+| Upgrade | The promises hold while nodes go back and forth between the releases, and through a finalization under faults | A+, without old disks |
+| | No call fails in a rolling upgrade; a node in maintenance loses no replica; `--cluster-id` excludes other clusters | N; directed tests on real processes |
 | Other | Failover within 2 s, refusal of a duplicate address or a second backup to one directory, queue limits and order, memory limit, TLS roles, size limits, format upgrade, CLI output | N |
 
 ## Findings
@@ -618,3 +643,65 @@ commits in the first audit. The previous release's client ran 600 transfers/s fo
 batches: neither had an error or a violation. These runs precede reads that the client confirms, which this check only read.
 
 No changed test had a weaker limit than [its entry](changed-tests.md) states. Four unchanged ones no longer had to reach a home, and now run on both paths.
+
+## Check of every feature
+
+A model that had written none of the product listed the promises of the features since `a125263`, and added the rows marked A+. **No run found a lost commit or a wrong answer.**
+
+### Findings
+
+- The gateway's `/health` answered 200 while every store was down, because it only opened a snapshot. It now reads from up to eight ranges with different leaders.
+  One answer suffices: a read of one fixed key would have removed every gateway from its load balancer while that range was unavailable. Test: `TestHealthFollowsTheCluster`.
+- `docs/guarantees.md` promised a failover within 2 s and without an error, although loaded clusters had taken 2.1 and 2.7 s. It now calls that a target.
+
+These changes were also read, with no finding: pairs, overlapping rounds, the bypass of package raft in followers and leaders, hedged attestations, the groups of
+callers for a timestamp, the fence of a promotion, unsynced fences, and the rules for forgotten voters. The last two were read only as diffs.
+
+### Planted bugs
+
+Each ran alone for 20 to 30 s with faults. The audit caught all 20, but five only in a second run.
+
+| Planted bug | Violations |
+| --- | --: |
+| A round evaluates each batch on the same value | 684 |
+| The later primaries of a round have no mark during the fetch, which the simulation had missed | 1 |
+| The queued key's memory lock only locks | 5 |
+| An overlapping round ignores the value of its predecessor | 180 |
+| The release of a memory lock drops its successor | 133 |
+| A pair reverses its sequence numbers | 4 |
+| An overlap home swaps sequence numbers | 619 |
+| Apply adds no key to the key filter | 3,457 |
+| A load keeps the key filter | 8 |
+| A TiKV one-phase commit reports a wrong timestamp | 7,355 |
+| It reports an unknown outcome as an abort | 0, then 103 |
+| It reports a conflict after a lost reply | 0, then 151 |
+| The feed ignores locks | 51 |
+| The applier omits one change of a step | 3 |
+| A restore replays past its time | 1 |
+| A promotion does not wait for the applier | 0, then 1 |
+| A fenced range accepts writes | 1 |
+| A revert overwrites later writes | 5 |
+| `complete_ts` is 3 s too high | 0, then 1 |
+| A recovery lists no partial transaction | 0, then 1 |
+
+What the first workloads missed:
+
+- At 50 one-phase commits a second, a fault seldom met one in flight, and the front end's timeout outlasted its caller's. Six callers now repeat them, and that timeout is 750 ms.
+- A recovery lost nothing, because the few ranges of the written keys seldom had both their leader and their majority on the lost stores. The audit now splits
+  them into 24, and the survivors lag for longer.
+- The promotion's check did not change. In its first run the applier had probably caught up by itself.
+- Under faults only 6 of 2,757 batches shared a command, probably because a client whose attempts have failed tries the fast path for one batch in 32. The waves now use new clients.
+
+### Runs
+
+Each had rounds of 40 s on 3 vCPUs, which all nodes and clients shared, so the load was 100 to 300 commits/s. Each ended with both recoveries and a fenced promotion.
+
+| Commit | Replicas; stores; members | Time with faults | Seed | Commits | Reads | Process; network; disk faults | Lost; partial writes, all reported |
+| --- | --- | --: | --: | --: | --: | --- | --- |
+| `33e8f27` | 3; 5; 3 | 120 s | 3134678263 | 29,959 | 34,210 | 19; 10; 5 | 45; 85 |
+| `ea01f13` | 3 and 5; 5; 3, upgraded | 320 s | 1241024016 | 63,326 | 66,866 | 57; 26; 11 | 929; 33 |
+| `35349cb` | 5; 7; 5 | 280 s | 2269336941 | 44,048 | 46,790 | 39; 17; 14 | 49; 141 |
+| `6ba77b0` | 3; 3; 3 | 200 s | 1753097352 | 60,801 | 66,951 | 33; 17; 8 | 729; 34 |
+| `7e7724b` | 3 and 5; 5; 3, upgraded | 280 s | 116335600 | 71,820 | 80,118 | 48; 22; 11 | 296; 480 |
+
+They do not check power loss, clock errors, TLS or S3. Loopback connections are not paced, and at this load a client seldom has enough callers to group them.

@@ -694,7 +694,7 @@ What the first workloads missed:
 
 ### Runs
 
-Each had rounds of 40 s on 3 vCPUs, which all nodes and clients shared, so the load was 100 to 300 commits/s. Each ended with both recoveries and a fenced promotion.
+Each had rounds of 40 s on 3 vCPUs, which all nodes and clients shared, so the load was 160 to 300 commits/s. Each included both recoveries and a fenced promotion.
 
 | Commit | Replicas; stores; members | Time with faults | Seed | Commits | Reads | Process; network; disk faults | Lost; partial writes, all reported |
 | --- | --- | --: | --: | --: | --: | --- | --- |
@@ -704,4 +704,4 @@ Each had rounds of 40 s on 3 vCPUs, which all nodes and clients shared, so the l
 | `6ba77b0` | 3; 3; 3 | 200 s | 1753097352 | 60,801 | 66,951 | 33; 17; 8 | 729; 34 |
 | `7e7724b` | 3 and 5; 5; 3, upgraded | 280 s | 116335600 | 71,820 | 80,118 | 48; 22; 11 | 296; 480 |
 
-They do not check power loss, clock errors, TLS or S3. Loopback connections are not paced, and at this load a client seldom has enough callers to group them.
+The script itself also passed with 160 s at `cd4a65f`, on the same 3 vCPUs. These runs do not check power loss, clock errors, TLS or S3. Loopback connections are not paced, and at this load a client seldom has enough callers to group them.

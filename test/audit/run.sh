@@ -21,7 +21,11 @@ run_audit() {
     -output-directory "$output_directory" -duration "$duration" -round-duration 40s -audit-recoveries -old-meta-majority \
     -audit-rate 800 -audit-worker-count 88 "${@:2}" >"$log_path" 2>&1 || exit_code=$?
   echo "== $1: $(grep -ao -m1 -e '-seed [0-9]*' "$log_path")"
-  grep -av ' begin \| end \|etcd-client' "$log_path" | tail -n "$((exit_code == 0 ? 3 : 20))"
+  if ((exit_code == 0)); then
+    grep -a 'elapsed=\|^--- ' "$log_path" | tail -n 2
+  else
+    grep -av ' begin \| end \|etcd-client' "$log_path" | tail -n 20
+  fi
   return "$exit_code"
 }
 

@@ -152,6 +152,9 @@ func (l *Limiter) RecordRejection() (isPaced bool) {
 	return isPaced
 }
 
+// IsMinorityCongested reports whether some stores are congested, but too few for a limit.
+func (l *Limiter) IsMinorityCongested() bool { return l.isMinorityCongested.Load() }
+
 // RecordResumption records that the wait of an excluded call has ended. If many are about to follow, it requests a limit, so that
 // the stores get them in order and not all at once.
 func (l *Limiter) RecordResumption() {

@@ -2,14 +2,21 @@ package routing
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+// unpacedRetryDelay precedes a retry to one overloaded store of many, which no limit paces. That store rejects a timestamp for up to
+// 500 ms, so the usual backoff alone would multiply its requests by ten.
+const unpacedRetryDelay = 50 * time.Millisecond
 
 // retryBudget paces the retries of refused requests. A bounded number of callers wait for its refill, which slows a
 // closed loop down instead of failing its calls.
@@ -54,6 +61,9 @@ func (g *RetryGate) AdmitRetry(ctx context.Context, cause error) bool {
 	isFree := r.Limiter.RecordRejection() && g.overloadCount <= freeOverloadRetryCount
 	if g.exclusion.SetExcluded(!isFree); !isFree && !r.overloadBudget.waitForToken(ctx) {
 		return false
+	}
+	if !isFree && r.Limiter.IsMinorityCongested() {
+		_ = retry.Sleep(ctx, unpacedRetryDelay+rand.N(unpacedRetryDelay)) // The next attempt reports the end of ctx.
 	}
 	g.exclusion.SetExcluded(false)
 	r.Limiter.RequeueCall(ctx)

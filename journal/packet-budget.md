@@ -73,7 +73,7 @@ Under a higher load, proposals wait for half of the commits' interval. The two c
 
 On one machine of 32 vCPUs, where connections are not paced, the change is neutral. Alternating runs, in transfers/s; the first pair had a contended host:
 
-| Row | Turns and syncs paced | Proposals paced |
+| Row | Turns and syncs paced (`ea01f134`) | Proposals paced (`852461d6`) |
 | --- | --- | --- |
 | 24 stores | 35,378, 49,472, 50,528 | 43,461, 49,148, 51,488 |
 | 400 ranges | 59,717, 66,128 | 63,715, 63,001 |

@@ -70,6 +70,7 @@ func (t *commitQueueTable) joinQueue(c *operationsCall) (isLeader, isQueued bool
 }
 
 // takeCalls moves the first waiting calls with the queued key of calls[0] to calls, up to maxRoundCallCount and maxRoundSize.
+// The caller has the turn: takeCalls would otherwise create an entry of queues that no round removes.
 func (t *commitQueueTable) takeCalls(calls []*operationsCall) []*operationsCall {
 	leader := calls[0]
 	shard := &t.shards[leader.queuedHash%queueShardCount]
@@ -168,9 +169,11 @@ func (r *commitRound) shareLatch(view *rangeView, guard *latchGuard) {
 	r.finishTurn()
 }
 
-// executeCalls adds the waiting calls to the round, and replicates those that succeed.
+// executeCalls adds the waiting calls to the round if it still has the turn, and replicates those that succeed.
 func (r *commitRound) executeCalls() error {
-	r.calls = r.commitQueues.takeCalls(r.calls)
+	if r.hasTurn {
+		r.calls = r.commitQueues.takeCalls(r.calls)
+	}
 	keys := slices.Clip(r.calls[0].keys)
 	for _, c := range r.calls[1:] {
 		keys = append(keys, c.keys...)

@@ -41,6 +41,10 @@ func TestGroupedCallersObserveTheirContexts(t *testing.T) {
 	runWithClient(t, func(t *testing.T, cluster *fakecluster.Cluster, client *metaclient.Client) {
 		cluster.Network.SetFilter(func(string, string, simnet.FrameInfo) simnet.Action { return simnet.Action{Hold: true} })
 		var abandoningCallers, remainingCallers sync.WaitGroup
+		for range 12 { // These fill the requests in flight, so that the burst's request stays in the queue.
+			remainingCallers.Go(func() { mustGetTimestamp(t, client) })
+			time.Sleep(fakecluster.RoundTripTime)
+		}
 		startTime := time.Now()
 		requireError := func(ctx context.Context, expected error, maxDuration time.Duration) {
 			if _, err := client.GetTimestamp(ctx); !errors.Is(err, expected) || time.Since(startTime) > maxDuration {

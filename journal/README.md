@@ -12,6 +12,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [queued-commits](queued-commits.md): Hot keys on the fast path.
 - [hot-pairs](hot-pairs.md): Batches with two hot keys, pipelined rounds, and hot keys after a stall.
 - [transaction-cpu](transaction-cpu.md): What limits three saturated stores, and the CPU time of clients and of apply.
+- [client-cpu](client-cpu.md): What bounds one busy client, and the comparison with PostgreSQL.
 - [entry-cpu](entry-cpu.md): Routine Raft messages without package raft, and other costs of an entry that is not batched.
 - [sequenced-values](sequenced-values.md): Sequence numbers and running balances in batches.
 - [hot-key-leads](hot-key-leads.md): Suspected starvation on hot keys that did not repeat.

@@ -178,6 +178,7 @@ func BenchmarkWallets(b *testing.B) {
 			<-stopped
 		}
 	})
+	requireNoError(b, w.engine.Flush()) // How much the memtables hold would depend on the pace of the earlier flushes.
 	b.Run("CollectedVersion", func(b *testing.B) {
 		_, err := w.DeleteGarbage(b.Context(), w.now) // Runs once, since it takes more than a second.
 		requireNoError(b, err)

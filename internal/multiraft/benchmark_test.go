@@ -72,10 +72,9 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// runClosedLoop keeps 512 operations in flight over 48 groups, and reports the CPU time of all three hosts.
-func runClosedLoop(b *testing.B, start func(g *Group, done func(error))) {
-	const groupCount, concurrency = 48, 512
-	leaders := startLoopbackGroups(b, groupCount)
+// runClosedLoop keeps concurrency operations in flight over groupCount groups, and reports the CPU time of all three hosts.
+func runClosedLoop(b *testing.B, groupCount int64, concurrency int, start func(g *Group, done func(error))) {
+	leaders := startLoopbackGroups(b, int(groupCount))
 	var remainingCount atomic.Int64
 	var chains sync.WaitGroup
 	remainingCount.Store(int64(b.N))
@@ -103,11 +102,14 @@ func runClosedLoop(b *testing.B, start func(g *Group, done func(error))) {
 
 func BenchmarkPropose(b *testing.B) {
 	data := make([]byte, 200)
-	runClosedLoop(b, func(g *Group, done func(error)) { g.Propose(g.GetTerm(), data, done) })
+	propose := func(g *Group, done func(error)) { g.Propose(g.GetTerm(), data, done) }
+	b.Run("Batched", func(b *testing.B) { runClosedLoop(b, 48, 512, propose) })
+	// As on a large store, each entry has one command and finds the memory of its group cold.
+	b.Run("Unbatched", func(b *testing.B) { runClosedLoop(b, 4000, 256, propose) })
 }
 
 func BenchmarkConfirmLeadership(b *testing.B) {
-	runClosedLoop(b, func(g *Group, done func(error)) { g.ConfirmLeadership(g.GetTerm(), done) })
+	runClosedLoop(b, 48, 512, func(g *Group, done func(error)) { g.ConfirmLeadership(g.GetTerm(), done) })
 }
 
 // BenchmarkIdleReplicas reports the share of a core that each host spends on 10,000 idle replicas.

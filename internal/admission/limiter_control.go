@@ -136,7 +136,8 @@ func (s *controlState) updateState(sample loadSample) {
 	s.isOracleStalled, s.isCongested, s.isMinorityCongested = sample.isOracleStalled, sample.isCongested, sample.isMinorityCongested
 	sustainedDelay := min(sample.runQueueDelay, s.runQueueDelay) // One collection can delay a whole interval.
 	s.runQueueDelay, s.clientLatency = sample.runQueueDelay, min(runQueueWaitsPerCall*max(sustainedDelay-maxRunQueueDelay, 0), maxClientLatency)
-	s.roundTrip = min(sample.roundTrip, max(s.roundTrip, time.Millisecond)*(roundTripGrowthDivisor+1)/roundTripGrowthDivisor)
+	networkRoundTrip := max(sample.roundTrip-2*sample.runQueueDelay, 0) // clientLatency covers the waits of the request and the reply.
+	s.roundTrip = min(networkRoundTrip, max(s.roundTrip, time.Millisecond)*(roundTripGrowthDivisor+1)/roundTripGrowthDivisor)
 	s.networkLatency = getNetworkLatency(s.roundTrip)
 	s.storeSignTime -= sample.duration
 	if sample.isCongested || sample.hasManyRejections() {

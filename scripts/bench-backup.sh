@@ -4,7 +4,8 @@
 #
 # usage: bench-backup.sh PERKV_BINARY none|backup|standby [flags of perkv bench wallet]
 # PRIMARY_CPUS holds the cluster, the load and the backup, and STANDBY_CPUS the standby and its applier. Both are taskset lists.
-# LOCATION replaces a temporary directory. RESTORE=1 also times a restore of the whole backup, on STANDBY_CPUS. Requires jq.
+# LOCATION replaces a temporary directory. RESTORE=1 also times a restore of the whole backup, on STANDBY_CPUS.
+# FEED=1 also runs `perkv watch` on STANDBY_CPUS, and prints its lag. Requires jq.
 set -euo pipefail
 binary=$1 mode=$2
 shift 2
@@ -29,6 +30,20 @@ start_cluster() {
 }
 get_status() { "$binary" status --json --endpoints "$1" | jq -r "$2"; }
 get_cpu_seconds() { awk -v rate="$(getconf CLK_TCK)" '{ print ($14 + $15) / rate }' "/proc/$1/stat"; }
+# Reads the output of `perkv watch`. At the end of each batch of changes, prints the age of the previous batch's resolved timestamp in
+# seconds. A batch without changes restarts the measurement, because an idle feed prints only one resolved timestamp a second.
+measure_feed_lags() {
+  local kind timestamp previous_kind=resolved previous_ts=''
+  grep --line-buffered --no-group-separator -B 1 '^resolved' | while read -r kind timestamp _; do
+    if [[ $kind == resolved && $previous_kind == resolved ]]; then
+      previous_ts=''
+    elif [[ $kind == resolved ]]; then
+      [[ -z $previous_ts ]] || echo "$((${EPOCHREALTIME/./} / 1000 - (previous_ts >> 18)))e-3"
+      previous_ts=$timestamp
+    fi
+    previous_kind=$kind
+  done
+}
 
 primary_endpoints=$(start_cluster primary "${primary[@]}")
 "${primary[@]}" bench wallet --endpoints "$primary_endpoints" "$@" --warmup 0s --duration 100ms >/dev/null 2>&1
@@ -45,6 +60,10 @@ if [[ $mode == standby ]]; then
   until [[ $(get_status "$standby_endpoints" '.restore.state == "standby" and .restore.lag_seconds < 3') == true ]]; do sleep 0.2; done
   initial_applier_seconds=$(get_cpu_seconds "$applier_id")
 fi
+if [[ -n ${FEED:-} ]]; then
+  "${standby[@]}" watch --endpoints "$primary_endpoints" > >(measure_feed_lags >"$directory/feed-lags") &
+  feed_id=$!
+fi
 
 "${primary[@]}" bench wallet --endpoints "$primary_endpoints" "$@" --json >"$directory/result" 2>/dev/null &
 bench_id=$!
@@ -53,9 +72,13 @@ while kill -0 "$bench_id" 2>/dev/null && sleep 0.37; do
   [[ $mode != standby ]] || get_status "$standby_endpoints" .restore.lag_seconds >>"$directory/standby-lags"
 done
 wait "$bench_id"
-jq -c --arg mode "$mode" '{$mode, transfers_per_second, transfer_p99_ms, read_p99_ms, error_count}' "$directory/result"
-[[ $mode != none ]] || exit 0
+jq -c --arg mode "$mode" '{$mode, transfers_per_second, transfer_p99_ms, read_p99_ms, server_cpu_us_per_transfer, error_count}' "$directory/result"
 summarize_lags='sort | {($name): {median_lag_seconds: .[length / 2 | floor], max_lag_seconds: max, cpu_seconds: ($used - $initial | . * 10 | round / 10)}}'
+if [[ -n ${FEED:-} ]]; then
+  jq -sc --arg name feed --argjson used "$(get_cpu_seconds "$feed_id")" --argjson initial 0 "$summarize_lags" "$directory/feed-lags"
+  kill -TERM "$feed_id"
+fi
+[[ $mode != none ]] || exit 0
 jq -sc --arg name backup --argjson used "$(get_cpu_seconds "$backup_id")" --argjson initial "$initial_backup_seconds" "$summarize_lags" "$directory/backup-lags"
 if [[ $mode == standby ]]; then
   jq -sc --arg name applier --argjson used "$(get_cpu_seconds "$applier_id")" --argjson initial "$initial_applier_seconds" "$summarize_lags" "$directory/standby-lags"

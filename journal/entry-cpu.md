@@ -92,11 +92,12 @@ The benchmark of a collected version included a compaction, which an idle range 
 The pass alone takes 1.6 to 1.8 us for a version against the release's 1.0 to 1.2, in three pairs. The profiles differ only in block reads: the release had
 the 400 MB of the benchmark in its block cache, which is [now bounded](aged-latency.md#the-block-cache). A pass over more data than that cache holds reads its blocks in both.
 
-Two pairs with that bound, on a busy machine, did not show a loss for scans beyond their noise:
+Scans with that bound, in pairs on a busy machine. The last three pairs through the client had 3 vCPUs, and the others 8.
 
 | Workload | The release | With the bound |
 | --- | --- | --- |
-| 5 million rows through the client, wall time in us for a row: one scan; eight at once | 0.35, 0.33; 0.13, 0.09 | 0.31, 0.39; 0.12, 0.10 |
-| The same, a reverse scan of 10 rows | 33, 31 | 28, 48 |
+| 5 million rows through the client, wall time in us for a row of one scan | 0.35, 0.33, 0.29, 0.28, 0.36 | 0.31, 0.39, 0.26, 0.28, 0.38 |
+| The same, eight scans at once | 0.13, 0.09, 0.15, 0.15, 0.16 | 0.12, 0.10, 0.14, 0.15, 0.18 |
+| The same, a reverse scan of 10 rows | 33, 31, 38, 40, 47 | 28, 48, 29, 28, 44 |
 | In the engine, us: a scan of 11 rows | 32, 34 | 41, 33 |
 | The same, a row of a long scan: forward; reverse | 0.80, 0.74; 0.70, 0.67 | 0.83, 0.77; 0.75, 0.75 |

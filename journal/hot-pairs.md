@@ -76,6 +76,9 @@ there, with a p99 of 2 to 12 s. The model repeats that with `-model-latency 8ms 
 - Only conflicts of first attempts count as waste, and the share stays near its limit, so six probes restore the fast path instead of 45.
 - A client prefers a home only if it knows at most 64 ranges.
 
+On 60 contended stores at 80,000/s, the next build had 72/250 ms, and 443 ms for the busiest merchant, in one run: 1.8 times the overall p99, against a target of 1.5. The partner's lock
+is the likely remainder. The batches that waited in a hot key's queue also counted as pending load of their store, which those at a home never did. They no longer do.
+
 ## One wallet at 30,000/s
 
 The range of that wallet had split by load between its balance and its ledger. Its batches then had no primary beside the queued key, so they all went to its home whatever the client preferred.

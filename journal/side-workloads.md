@@ -161,3 +161,20 @@ slowest run is also divided by the release's median.
 No change concerned large values. Their reads last a quarter of a second, and the profile's difference was a flush and new log segments that followed
 the writes. A small read costs its client 1.4 to 1.5 times the release's CPU time, and the servers 0.75 to 0.94 times. The queue's figure is the mean of 20 polls, 5 ms in all: on 3 shared
 vCPUs it was 1.23 and 1.19 after the change, with single runs of up to 2.9.
+
+## Contended wallets and load splits
+
+On stores of 3 or 4 threads, 100 wallets ran at 71 to 83% of the release's rate, and 1,000 wallets at 78 to 92%, with or without pairs and the fast path. The release's client was as slow on
+the new stores. Those stores looked up 0.3 primaries for each transfer, and the release's none: their range had split. The limit for a load split follows the threads of a store, where the
+release took the CPUs of the machine. A range with a quarter of its load on four or more hot keys now needs three times that load.
+
+Paired slices on 8 cores. Each figure is the median of one series of 4 to 6 pairs.
+
+| Workload | Share of the release's rate, % |
+| --- | --- |
+| Ten wallets, 256 callers | 113 |
+| 100 wallets, 64 callers | 100, 106, 108 |
+| 1,000 wallets, 128 callers | 110 |
+| 10,000 wallets, 128 callers | 129 |
+| One payee, 2,048 callers, if a single hot key also delays the split | 90, 93, 97 |
+| The same, as it is now | 99 |

@@ -30,6 +30,8 @@ const (
 	// A range needs contendedSplitFactor times that load if a quarter of it is on hot keys. Their throughput follows the duration of a
 	// lock, which is longer for a transaction across ranges.
 	contendedSplitFactor = 3
+	// Fewer than minContendedKeyCount hot keys commit in large groups, whose other keys a split moves to another leader.
+	minContendedKeyCount = 4
 	// A request's key is sampled with a probability of its cost divided by costPerSampledKey.
 	costPerSampledKey              = 64
 	minSampledKeys, maxSampledKeys = 16, 128
@@ -168,14 +170,15 @@ func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64, ran
 	return isChanged, splitKey
 }
 
+// isContended reports whether a quarter of sampledKeys are hot, and are at least minContendedKeyCount different keys.
 func isContended(sampledKeys [][]byte, ranks *reservation.RankTable) bool {
-	hotCount := 0
+	hotCount, hotHashes := 0, map[reservation.KeyHash]bool{}
 	for _, key := range sampledKeys {
-		if ranks.GetRank(reservation.HashKey(key)) > 0 {
-			hotCount++
+		if hash := reservation.HashKey(key); ranks.GetRank(hash) > 0 {
+			hotCount, hotHashes[hash] = hotCount+1, true
 		}
 	}
-	return hotCount >= len(sampledKeys)/4
+	return hotCount >= len(sampledKeys)/4 && len(hotHashes) >= minContendedKeyCount
 }
 
 func (m *loadMeter) getRate() float64 {

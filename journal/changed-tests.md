@@ -169,3 +169,28 @@ A model-run review that wrote none of these changes compared each test with its 
 | `TestFaultsAtThePeakDelayNoCall`, `TestRollingRestartAtThePeakDelaysNoCall` | **Weaker** in their load, 80% of the peak instead of 100%. An error fails them, but a delay is an expected failure. |
 | `TestFaultsAtThePeakDelayNoCall` at 100% of the peak | `TestFaultsAtFullCapacityDelayNoCall` | Unchanged apart from its name, so the tests at 80% are additions. |
 | `TestMisdirectedRequestsAreAnsweredWithRoutes` | The same, without leader transfers | The leader changed after the split in 5 of 3,600 runs. With transfers blocked, none of 9,600 failed. The assertions are the same. A model-run review that did not write that change found it **weaker**: the earlier split had also moved the second range's leader, in 30 of 30 runs. A store that omits the routes of ranges that it only follows passed 10 of 10 runs. The test now moves that leader itself, and fails 10 of 10 runs with that bug. |
+
+## Tests of 801dc0e that have changed
+
+A model-run review that wrote none of these changes compared each test with its earlier text, apart from the last row, which is its own change.
+
+| Tests | Result |
+| --- | --- |
+| `TestSyncsArePacedOnlyWhileTheNodeIsBusyAndItsPeersAreDelayed`, `TestFullBlockCacheMakesRoomForAMemTableUntilPebbleHasASpare` | **Removed** with the code that they tested, without a successor. |
+| `TestProposalsArePacedOnlyWhileTheLoopIsBusyAndMostPeersAreDelayed`, formerly `TestLoopIsPaced…` | As strict: the same steps and factor, at the new interval. Two new tests bound the wait of a proposal. |
+| `TestStoppingStoreFinishesItsBatches` | As strict. Its batch reached the home through a stale route, and now through a client without the fast path. |
+| `TestHealthFollowsTheCluster` | Stricter: it also kills the stores, and requires health after the first kill. Its request timeout is 5 s instead of 2. |
+| `TestRestartBesideAStoreThatCrashedWithAHungDiskNeedsNoOperator` | Stricter: it is no longer an expected failure. |
+| `checkIncidents` of the fault rounds | It skips acknowledged incidents. Only the rounds with a recovery acknowledge any, and then all that exist: **slightly weaker** there. |
+| `TestAuditFindsNoViolation` | Stricter: the same faults, and changes of settings. The rounds of an upgrade, which are new, leave the disks intact. |
+| The simulation | Stricter: longer bursts, pairs and abandoned batches. A bit flip on a disk that another fault has emptied is no failure. |
+| The restart model | More faults. The earlier searches keep their schedules and rules. |
+| `TestRandomFaults` | After a group's last commit, the application reports its uncommitted splits as void, as a store does from meta's descriptors. It never did, so a removed replica with such a split kept its successor from starting, in seed 164 of 300. The assertions are unchanged. |
+
+The same review planted three bugs in the [bypass of package raft](entry-cpu.md).
+
+| Bug | Simulation | `TestBypassCommitsOnlyWhatAQuorumHasSynced` |
+| --- | --- | --- |
+| A leader commits on one sync | Seeds 1 and 2 fail | Not run |
+| A follower acknowledges before its sync | Seed 1 fails with 66 violations | Fails |
+| A leader counts its own entry before its sync | 50 seeds pass | Fails |

@@ -40,6 +40,7 @@ type testCluster struct {
 	lostNodeID            atomic.Uint32 // No restarted node waits for it.
 	oracle                safetyOracle
 	splitOutcome          atomic.Int32 // The result of Split.ResolveOutcome.
+	voidSplitIDs          sync.Map     // Its keys are the group ids for which that result is SplitVoid instead.
 }
 
 // testNode outlives the crashes of its process.

@@ -35,6 +35,7 @@ type randomRun struct {
 
 	mutex      sync.Mutex
 	groupCount uint64
+	parentIDs  [maxRandomGroupCount + 1]uint64 // For each group id, the group in which its split was proposed.
 	applied    map[uint64][]string
 	refused    map[uint64][]string
 	readCount  atomic.Int64
@@ -146,6 +147,7 @@ func (r *randomRun) changeMembership(random *rand.Rand) {
 	switch choice := random.IntN(8); {
 	case choice == 0 && r.groupCount < maxRandomGroupCount:
 		r.groupCount++
+		r.parentIDs[r.groupCount] = m.groupID
 		r.proposeValue(m, fmt.Sprint("split=", r.groupCount))
 	case choice == 1:
 		_ = m.group.TransferLeadership(ctx, addNodeID)
@@ -196,6 +198,16 @@ func (r *randomRun) healFaults() {
 	r.startNodes(stoppedIDs...)
 }
 
+// recordVoidSplits follows the last commit of parentID. A removed replica keeps its data until the application has resolved its splits.
+func (r *randomRun) recordVoidSplits(parentID uint64) {
+	values := r.waitForLeader(parentID, time.Second).getState().Values
+	for childID, proposerID := range r.parentIDs {
+		if proposerID == parentID && !slices.Contains(values, fmt.Sprint("split=", childID)) {
+			r.voidSplitIDs.Store(uint64(childID), nil)
+		}
+	}
+}
+
 func (r *randomRun) checkOutcomes() {
 	groupIDs, appliedCount := []uint64{1, 2}, 0
 	for i := 0; i < len(groupIDs); i++ {
@@ -204,6 +216,7 @@ func (r *randomRun) checkOutcomes() {
 			leader := r.findLeader(groupID)
 			return leader != nil && leader.proposeValue(fmt.Sprint("final", rand.Uint64())) == nil
 		})
+		r.recordVoidSplits(groupID)
 		r.waitForConvergence(groupID, 10*time.Second)
 		counts := map[string]int{}
 		for _, value := range r.waitForLeader(groupID, time.Second).getState().Values {

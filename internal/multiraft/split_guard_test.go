@@ -33,6 +33,9 @@ func (s listSplit) IsVoidInSnapshot(sink SnapshotSink) bool {
 }
 
 func (s listSplit) ResolveOutcome(context.Context, kv.ReplicaID) SplitOutcome {
+	if _, isVoid := s.cluster.voidSplitIDs.Load(s.groupID); isVoid {
+		return SplitVoid
+	}
 	return SplitOutcome(s.cluster.splitOutcome.Load())
 }
 

@@ -49,6 +49,10 @@ The target was 1.3 times the release, about 95,000 transfers/s. At 26 vCPUs that
 goroutine for each call cannot reach it. 32 clients stay near 64,000 transfers/s: each of their writes carries few frames, and they take 145 us. At 30,000 transfers/s the
 processes use 23 vCPUs, at 8.5 socket writes for a transfer, and no variant had a read p99 below 4.4 ms.
 
+**On 8 cores a single client is still slower than the release.** Each build ran its own servers and client, alternately, for 6 s after 6 s, on a busy machine with 500,000 wallets:
+25,316, 24,304 and 24,392 transfers/s at 214 + 74 us, against 32,160, 29,734 and 25,621 at 191 + 58. A fifth of the new client's profile was still the first touch of its heap, which
+a slower run takes longer to finish. That does not explain the servers' part, and the cause was not isolated.
+
 ## Against PostgreSQL
 One wallet workload with merchant skew and its reads, on 12 vCPUs for three replicas and 4 for the client. Each run had 6 s after 3 s, and the databases alternated. The perkv runs with
 8,192 callers followed those with 2,048 on the same data.

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,7 +14,7 @@ import (
 const (
 	electionTicks     = 4  // The wait for an election in progress. It doubles with each attempt, up to maxBackoffShift.
 	rankTicks         = 2  // The delay between the campaigns of successive voters.
-	avoidanceTicks    = 10 // The additional delay of a node that avoids leadership.
+	avoidanceTicks    = 10 // The additional delay of a node that is unfit to lead, or slow beside a healthy voter.
 	electionSyncCount = 4  // The candidate and a voter each wait for a sync in progress and for their own.
 	maxBackoffShift   = 2
 	// From slowElectionAttemptCount on, a candidate waits long enough for votes from disks that take seconds to sync.
@@ -46,7 +47,11 @@ type election struct {
 func (g *Group) getRankDelay() int {
 	count, delay, ignoredFaults := uint64(len(g.voters.peers)), 0, peerStatus(0)
 	if g.host.isAvoidingLeadership() {
-		delay, ignoredFaults = avoidanceTicks, ^peerUnreachable
+		ignoredFaults = ^peerUnreachable
+		isHealthy := func(p *peer) bool { return p != nil && p.getStatus() == 0 && p.nodeID != kv.GetNodeID(g.leaderID) }
+		if g.host.isUnfitToLead() || slices.ContainsFunc(g.voters.peers, isHealthy) {
+			delay = avoidanceTicks
+		}
 	}
 	for i := range count {
 		p := g.voters.peers[(g.id%count+i)%count]
@@ -230,7 +235,7 @@ func (g *Group) repeatIgnoredPreVote() {
 func (g *Group) preemptOutdatedCandidate(m *message) {
 	e := &g.election
 	if g.role == raft.StateFollower && (g.leaderID == 0 || e.isLeaderLost) && m.term == g.term+1 && g.log.IsMoreRecent(m.logTerm, m.index) &&
-		e.attemptCount == 0 && e.abstentionTicks == 0 && !e.isInProgress && g.stateMachine != nil && !g.host.isAvoidingLeadership() &&
+		e.attemptCount == 0 && e.abstentionTicks == 0 && !e.isInProgress && g.stateMachine != nil && !g.host.isUnfitToLead() &&
 		g.startCampaign() {
 		g.host.metrics.electionTimeoutCount.Inc()
 	}

@@ -284,3 +284,23 @@ func TestFailedTransferResumesProposals(t *testing.T) {
 		checkErrorIs(t, c.findMachine(1, 2).group.TransferLeadership(t.Context(), 3), ErrNotLeader)
 	})
 }
+
+func TestSlowVerdictDelaysNoElectionThatNeedsTheSlowNode(t *testing.T) {
+	for name, slowNodeIDs := range map[string][]kv.NodeID{"both followers are slow": {2, 3}, "the other log is shorter": {2}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *testCluster) {
+				leader := c.bootstrapGroup(1, 1, 2, 3)
+				time.Sleep(2 * time.Second)
+				for _, nodeID := range c.listNodeIDs() {
+					c.getProcess(nodeID).host.SetSlowNodes(slowNodeIDs)
+				}
+				if len(slowNodeIDs) == 1 {
+					c.network.BlockLink("node1", "node3")
+					c.commitInOwnFrame(leader, "a")
+				}
+				c.nodes[1].crash(simnet.CrashSilently)
+				c.waitForLeader(1, (unreachableTicks+avoidanceTicks-2)*tickInterval, 1)
+			})
+		})
+	}
+}

@@ -204,5 +204,10 @@ func (h *Host) IsDiskSlow() bool {
 
 // isAvoidingLeadership reports whether healthy voters should lead in preference to this node.
 func (h *Host) isAvoidingLeadership() bool {
-	return h.isResigning.Load() || h.isDiskSlow.Load() || h.latency.isSlow.Load() || h.wasStuckLeader()
+	return h.isUnfitToLead() || h.latency.isSlow.Load()
+}
+
+// isUnfitToLead omits a verdict of slowness, which up to a fifth of the stores may have, and which is no reason to delay an election.
+func (h *Host) isUnfitToLead() bool {
+	return h.isResigning.Load() || h.isDiskSlow.Load() || h.wasStuckLeader()
 }

@@ -111,3 +111,13 @@ these runs precede the last two corrections below. There is no run without the r
   rise of the median now counts too, on a link that has jitter.
 - That five stores are five observers of a meta member. They were probed at the same instant, and so saw the same stalls. With equal noise on all nodes, a member had a
   verdict about twice a minute. The probes now have their own phases, and the oracle moves only once a small excess has lasted 3 s beyond its verdict.
+
+## An overloaded store
+
+On 60 machines at saturation, one store led 222 ranges against a mean of 133, because slow peers had yielded theirs. It rejected 100,000 requests a second, and the cluster
+committed 115,000 transfers/s while the median store had CPU to spare. Rejected requests count as no load, so the balance did not relieve it. Every client also lowered its limit
+for those rejections, and repeated each rejected read ten times.
+
+A store now reports whether it is congested or rejects, and its share of the leaders falls while few stores do. Rejections by a minority of the stores set no limit, and their
+retries wait 50 to 100 ms. The next run reached 264,000 transfers/s without an error. It had quieter hosts and changes to pacing and hot keys too, so this change's own gain is
+unknown. In virtual time, a forced report took a store from 40 leaders to 14.

@@ -39,3 +39,18 @@ The slowest call after the loss of the oracle leader's zone, with 30 stores, 240
 | 1.90, 1.91, 1.94 s | 0.96, 0.99, 0.99 s |
 
 `TestCallerLearnsOfASilentStoreFromMeta` covers the path.
+
+## On 60 machines
+At 80,000 transfers/s, with this change and the [corrected limit](backlogs.md#the-limit-on-a-slow-network), a cut-off zone failed no call, against 450,000 before at 64,000. The slowest transfer still took
+3.3 s, in one run.
+
+| Time after the cut | Event |
+| --- | --- |
+| 0.7 to 0.9 s | The followers find their leaders unreachable. |
+| Up to 0.4 s later | Most elections end: 101 of the 113 that the logs record. |
+| 1.0 to 1.7 s later | The other 12 end. |
+| Until about 4 s | The backlog drains, at 1.2 times the offered rate. |
+
+A store with a verdict of slowness campaigned 1 s late, so that a healthy voter would win. It did so even if the other survivor was slow too, or had the shorter log, and the
+[rule for jitter](node-health.md#jitter) gives a verdict to up to a fifth of the stores. The delay now applies only beside a healthy voter, and ends once that voter shows a shorter
+log (`TestSlowVerdictDelaysNoElectionThatNeedsTheSlowNode`). That run precedes this correction.

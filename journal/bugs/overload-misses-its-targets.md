@@ -18,3 +18,6 @@
 - **Repeated** with 5 stores at 4,000 transfers/s, on 8 vCPUs without other jobs: orphaned locks met every limit in 3 of 3 runs. The slowest read took 15 to 29 ms, the read
   p99 was 1.0 to 1.7 times that without them, and the closed loop kept 98 to 99%. That test is now an ordinary assertion.
 - **Cost:** none.
+- **Repeated** on 8 vCPUs with 200,000 wallets or more. Where the stores set the peak, the test passed: 94% with 4 + 4 vCPUs and 87% with 3 + 5, one run each. With 5 + 3 the client sets it, and the test kept
+  48 to 56% in four runs, 64% once the limit no longer counted the client's run queue as network latency, and 59% before any of [those changes](../backlogs.md#the-limit-on-a-slow-network). On 20,000 wallets it
+  kept 78 to 83%: lock waits of 0.6 s cost most of the first two seconds. [Arrivals that alone saturate the client](../backlogs.md#arrivals-that-alone-saturate-the-client) remain.

@@ -18,3 +18,4 @@
   6 to 14 ms, so the starved store's late replies are not needed for a miss. But other jobs shared the disk, and both runs had reached 12 ms or more a second before the fault.
 - **Repeated** on a shared disk: from 4 to 4, 6 to 16.5, 7 to 6.5 and 10 to 4.5 ms.
 - **Fix:** none. With six stores, no run missed the target.
+- **Repeated** on 3 vCPUs: from 12 to 22, 9 to 16 and 21 to 16 ms on a shared disk, and from 9 to 11, 8 to 9 and 11 to 6 ms on a tmpfs. That supports the tail of the remaining follower's syncs as the cause.

@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice. Its figures are those of
-its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for each bug.
+its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for each bug, and [its README](bugs/README.md) has the earliest ones.
 
 ## Transactions
 
@@ -31,6 +31,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 
 - [version-gc](version-gc.md): Fewer compactions and scans as data grows.
 - [long-run](long-run.md): Failed calls after a restart, the build with cgo, and the size of flushes.
+- [aged-latency](aged-latency.md): The block cache, the collector and cold caches on 40 million wallets.
 - [storage-layout](storage-layout.md): Versions in Pebble, and locks in memory.
 - [deferred-apply](deferred-apply.md): Followers apply effects in bulk.
 - [empty-spans](empty-spans.md): Scans skip the deleted rows at the head of a queue.

@@ -121,7 +121,7 @@ The four measurements in real time are exempt: `TestOP5OverloadKeepsThroughputAn
 Each of the 18 others showed its bug at the first attempt in 100 of 100 runs: 50 on 2 threads, and 50 on 16 threads that shared 7 cores.
 
 ## Runs with the larger groups
-While the fixes for lost commits were landing, 1,581 of 1,584 runs of consecutive seeds passed.
+On builds with only some of the fixes for lost commits, 1,581 of 1,584 runs of consecutive seeds passed.
 
 | Seed | Failure | State |
 | --- | --- | --- |

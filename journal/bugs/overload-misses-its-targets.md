@@ -1,4 +1,4 @@
-# Open: two measured tests miss their targets
+# Open: an overload misses its targets
 
 - **Found by:** the measurements in [overload.md](../overload.md). Both tests need `-measure`, and keep their limits.
 - **Symptom:** `TestOP5OverloadKeepsThroughputAndRecovers` missed a target in 2 of 15 runs. `TestOrphanedLocksBarelyDelayReadsOrTransfers`

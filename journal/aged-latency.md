@@ -1,8 +1,90 @@
 # The latency on aged data
 
 ## Problem
-40,000 transfers/s on 40 million wallets had p99s of 1,480 and 159 ms, and a restart at that rate failed calls ([long-run.md](long-run.md)).
+40,000 transfers/s on 40 million wallets had p99s of 1,480 and 159 ms, and a restart at that rate failed calls ([long-run.md](long-run.md)). The previous release had held
+three times the rate within the bounds on another machine, so a regression was possible.
+
+Each figure below is one run. Pairs are the p99 of transfers and of reads, in ms. *The large machine* has 32 idle vCPUs, three stores and 40 million wallets. *The small
+store* has one replica, 4 or 5 threads and 8 reserved vCPUs of a busy machine, whose disk it shares.
+
+## No regression
+Both builds on one large machine, each on its own data after 100 s at saturation, with a retention of a minute and one client process:
+
+| Build | Saturated, transfers/s | 15,000/s | 10,000/s |
+| --- | --: | --- | --- |
+| `a125263` | 55,491 (the host took 5%) | 15, 5.9 | 10, 3.3 |
+| `801dc0e` | 62,896 (2%) | 10, 4.1 | 8, 2.8 |
+
+The earlier figure of 5,000 came from cold stores. The host matters more than any change here: 40,000/s had 52 and 21 ms when it took 0.4% of the CPU time, and 1,255 and 295 when
+it took 18%. Syncs took 1.2 and 5.7 ms in those runs.
+
+## What the tail is made of
+An instrumented build kept a histogram for each 100 ms, logged each background task, and switched causes off in turns of 4 s. The large machine, quiet, at 30,000/s:
+
+| Variant, 13 s each | p99 of a transfer, and of a balance read |
+| --- | --- |
+| Everything on | 20, 8.1 |
+| Flushes, compactions and filter builds suspended | 17, 8.5 |
+| No scans and no report | 16, 7.2 |
+| Flushes and compactions on `SCHED_IDLE` threads | 16, 6.8 |
+
+No storage work explains the read tail at that rate. In a run of 40 s, it was 9 ms without any collection, 12 during one in a store and 18 during one in a client. Flushes, compactions,
+measurements of ranges and filter builds added under 2 ms. Scans were within 0.5 ms of cached reads, the timestamp alone had a p99 of 5 ms, and the load generator started 1% of
+its reads over 3.5 ms late. On average 16 threads waited in the kernel's run queues, on a machine that was 77% busy. **That queue stands in the way of 5 ms.**
+
+`SCHED_IDLE` was not kept. Its gain is near the spread of the turns, and a starved thread holds a processor of the Go runtime, and delays every stop of the world.
+
+[The long run](../docs/performance.md#40-million-wallets) adds a second obstacle. From the eighth minute the three stores wrote 380 to 420 MB/s to their one disk. In nine of its ten
+slowest seconds, a log write took 29 to 111 ms on average, with a quiet host. Whether that is the disk's throughput limit or the bursts of compactions was not tested; a bound on their
+bytes for each second is the next experiment. The log's 1.1 KB and the tables' 2.4 KB remain, and [no option of Pebble](long-run.md#larger-flushes) saves over 15% of the latter.
 
 ## The block cache
-One store with one replica, 5 threads and 4 million aged wallets, at 6,000 transfers/s. A mark of Go's collector took 194 to 282 ms with the earlier bound of 512 MiB of small
-blocks, 52 to 63 ms with 128 MiB, and 22 to 31 ms with 48 MiB.
+The collector marks every entry. The small store, with 4 million aged wallets at 6,000/s:
+
+| Bound on small blocks | Mark, ms | Read p99 during collections; otherwise |
+| --- | --- | --- |
+| 512 MiB (before) | 194 to 282 | 15 to 17; 4.9 to 8.0 |
+| **128 MiB, plus room for indexes (kept)** | 52 to 63 | 7.5; 3.6 |
+| 48 MiB | 22 to 31 | 7.0; 5.4 |
+
+On the large machine at 30,000/s, a mark took 55 ms instead of 160, but more misses made collections twice as frequent. The p99s were equal: 28 and 10, against 26 and 10.
+A limit of 4 GiB instead of 1.5 on the garbage between collections was part of both runs, and was not measured by itself.
+
+The costs: a ten-row scan of 2.2 GB takes 75 µs instead of 55. A pass of version GC over 400 MB takes 1.6 to 1.8 µs a version, and took 1.0 to 1.2 in the previous release. Giving the old
+bound to tables that fit into it took that pass from 2.4 µs to 1.3 and 1.6 on busy cores. That change came too late for this version.
+
+Two faults showed under overload. Each reservation of 1 MiB takes every shard's lock, and waits for readers that are in the run queue, so the first call after a start blocked the sampler of
+the metrics for 20 s. It now precedes the first read, and any call stops after 100 ms. Making room for the next memtable evicted blocks for up to 470 ms each second, and is gone.
+
+## One memory regime
+Both builds now have the same cache bounds, and `internal/engine` has no build tag. With cgo only the package tests ran. Two workarounds stay, because Pebble selects `malloc` whenever a C compiler is
+present: the limit on malloc's arenas, and the lower limit of the Go runtime. A plain `go build` would exceed `--memory-limit` without them. The build without cgo still needs its scan credit and its prefaulted heap.
+
+## Deep ledgers
+The small store with 17 GB of `--history-depth 350`, a `--memory-limit` of 1.8 GiB and no cgroup, at 5,333/s, from 10 to 45 s after a start with no file cached. Its filters and indexes
+take over 500 MB, and do not fit. Reading them again helps to allocate 300 MB/s, so the collector runs each second. Reads have a p99 of 8 to 12 ms then, and of 4 otherwise.
+
+| Variant | Result |
+| --- | --- |
+| Room of 1/128 of the tables for indexes | 38, 7.4 |
+| As much as the engine's share allows | 17, 5.5. The room is now 1/32 of the tables, up to 512 MiB, which was not run again. |
+| No filters for the last level | 10% less allocation at 2,000/s, and half as many misses again |
+| That, index blocks of 16 KiB, and a room that follows the reads of large blocks | Overloaded for 38 s, with slow syncs. Compressed index blocks probably counted as small ones, because the room shrank. |
+
+The last two were discarded. Such a store needs a cache that prefers indexes to data blocks, which Pebble's does not.
+
+## Restarts
+A read-ahead is a goroutine, and under overload it waited behind the requests. Every eighth miss now runs one itself then. The large machine, restarted at 40,000/s for 36 to 40 s:
+
+| Read-aheads under overload | Data | Misses a second after 18 s; 22 s | Failed calls |
+| --- | --- | --- | --: |
+| In the background only | 10 million transfers | 167,000; 168,000 | 72,506 |
+| Also in every eighth miss | The same | 75,000; 64,000 | 388,865 |
+| **Also in every eighth miss that holds no latch (kept)** | 25 million transfers | 155,000; 152,000 | 1,305,680 |
+
+**The cache no longer starves, but the restart still fails calls, and the change is not shown to help.** We guessed that the second variant was worse because the rounds of hot keys waited, hence the
+third, which was not compared on equal data. On three busy cores, none of four variants differed beyond the noise.
+
+The wrong guess was that a warm cache ends the overload. The second variant was warm after 20 s, and still served only about the offered rate, with a backlog of 10 s. A scan takes 0.7 to 1 µs a key, so
+warming 40 million balances costs about 100 CPU-seconds, besides 40 µs for each miss. That builds the backlog, and an overloaded cluster commits well below its peak of 62,000/s, so nothing drains it.
+At 25,000/s no call failed, and no second was above 200 ms after the eighth.

@@ -82,3 +82,44 @@ connection carries a twenty-fifth of that traffic, and when one of 60 hosts is a
 1. At 80,000 and 160,000 transfers/s and at saturation, how much of the machines' time goes to computing, sending, the disk and waiting?
 2. Which phase of a transfer, and which machines, make the slowest 1%?
 3. Do failovers take under 2 s with 8,000 ranges, and does every acknowledged transfer survive a power loss on all nodes?
+
+Four clusters were used, each with 60 stores of 4 vCPUs in 3 zones, 3 meta members of 8 vCPUs, 40 million wallets in 8,000 ranges, and 48 client processes.
+Their hosts differed, so only rows of one cluster compare. Each row is one run of 10 to 20 s without the final check of the ledgers. Latencies are p50/p99 in ms.
+
+| Cluster, median steal | Build | Load | Transfer | Busiest merchant's p99 | Read | Failed calls |
+| --- | --- | --- | --- | --: | --- | --: |
+| 1, 3% | `801dc0e` | 8,000/s | 31/120 | 190 | 20/78 | 0 |
+| | | 80,000/s | 101/10,000 | 10,000 | 32/10,000 | 324,313 |
+| | | 80,000/s, uniform skew | 77/228 | | 23/124 | 11,553 |
+| | | Closed loop: 100,401/s | 116/1,528 | 4,534 | 37/228 | 0 |
+| 2, 6 to 14% | `0c5ae598` | 80,000/s | 242/11,985 | 12,509 | 50/10,000 | 449,277 |
+| | `852461d6` | 80,000/s | 72/1,072 | 2,011 | 22/115 | 0 |
+| | | Closed loop, uniform skew: about 205,000/s | 94/1,003 | | 28/287 | 0 |
+| 3, 8 to 15% | `7e7724b1` | 80,000/s | 72/250 | 443 | 26/135 | 6,590 |
+| | | 160,000/s | 830/10,000 | 10,527 | 581/10,000 | 4,230,383 |
+| | | Closed loop: 114,841/s | 115/1,174 | 1,285 | 53/1,191 | 481 |
+| 4, 2 to 10% | `d1757d06` | 80,000/s, 60 clients | 66/172 | 201 | 28/97 | 0 |
+| | | 160,000/s | 79/188 | 263 | 23/66 | 0 |
+| | | Closed loop: 264,475/s | 102/468 | 750 | 25/75 | 0 |
+
+The build that reached 1.8 times the release on 12 stores was slower on 60 than the 132,000/s of `68fe341`. Each row exposed the next limit, and none of them
+had shown on one machine:
+
+| Limit | Evidence | Change |
+| --- | --- | --- |
+| Packets | 13,000 a second from each store; replication took 25 ms at a round trip of 5 | [A budget for writes](packet-budget.md) |
+| The oracle's network path | A timestamp took 14 ms in a nearly idle cluster | [Pacing by its queue](oracle-pacing.md), which gained little |
+| Payments between two hot wallets | A p99 of 1 s under merchant skew, 0.18 s under uniform skew | [Pairs and pipelined rounds](hot-pairs.md) |
+| Hot keys that never left their homes after a stall | 1.4 requests to homes for each transfer | They [stay on the fast path](hot-pairs.md) |
+| The client's limiter | Clients with idle CPUs rejected their own calls | [It follows the network's latency](backlogs.md) |
+| One overloaded store | It had the most leaders and rejected 100,000 requests/s, and every client throttled all its calls | It [gives up leaders](node-health.md#an-overloaded-store), and throttles only its own calls |
+| A cut-off zone | 450,000 failed calls at 64,000/s | [Meta names silent stores](reported-silence.md) |
+
+Wrong guesses:
+
+- The guests reported 27% idle time at saturation, which we took for waiting. Their hosts saw 91% of the quota in use: the rest is the host's work for the guest's packets and wake-ups.
+- We first ran 3 client processes on each of 16 machines of 8 vCPUs. Their tunnels queued, and the round trip was 22 ms. One process on each of 48 machines had 5 ms.
+- We blamed the oracle's relays and rate limit for its latency. Neither was in use.
+- The store that limited the third cluster was expected to lead the busiest merchant. It led no hot key.
+
+[time-breakdown.md](time-breakdown.md) has the final runs.

@@ -16,6 +16,8 @@ const (
 	// Filters and indexes take about one indexSizeDivisor-th of the tables. Up to maxIndexSize of that room is added to the
 	// base size, although small blocks may take it.
 	indexSizeDivisor, maxIndexSize = 32, 512 << 20
+	// Tables that fit into residentSizeFactor times the base size get that much, because nearly every read then hits.
+	residentSizeFactor = 4
 	// maxLimitDuration keeps the metrics current. Under overload each reservation waits for the readers of every shard.
 	maxLimitDuration = 100 * time.Millisecond
 	// reservationUnit bounds the blocks that are evicted under one shard's mutex, for which nearly every read waits.
@@ -47,6 +49,9 @@ func (c *blockCache) limitBlocks(metrics *pebble.Metrics) {
 	// Pebble keeps an entry for about as many evicted blocks as cached ones, and counts both.
 	const sizePerEntry = DataBlockSize / 2
 	minSize := c.baseSize + int64(min(metrics.Table.Local.LiveSize/indexSizeDivisor, maxIndexSize))
+	if int64(metrics.Table.Local.LiveSize) < residentSizeFactor*c.baseSize {
+		minSize = residentSizeFactor * c.baseSize
+	}
 	blockSize := minSize + max(metrics.BlockCache.Size-metrics.BlockCache.Count*sizePerEntry, 0)
 	allocatedSize := int64(metrics.MemTable.Size + metrics.MemTable.ZombieSize) // Pebble has reserved it.
 	unitCount := int(max(c.MaxSize()-allocatedSize-blockSize, c.getSharedSize(), c.MaxSize()/slackDivisor) / reservationUnit)

@@ -36,7 +36,7 @@ func readThroughBlockCache(t *testing.T, baseSize, sharedSize int64, valueSize i
 	for index, key := range keys {
 		if index%(len(keys)/64) == 0 {
 			metrics := db.Metrics()
-			metrics.Table.Local.LiveSize = 0
+			metrics.Table.Local.LiveSize = uint64(residentSizeFactor * baseSize)
 			synctest.Test(t, func(*testing.T) { cache.limitBlocks(metrics) }) // Virtual time never reaches maxLimitDuration.
 		}
 		_, closer, err := db.Get(key)
@@ -66,7 +66,7 @@ func TestBlockCacheGrowsWithTheIndexesOfTheTables(t *testing.T) {
 		cache, metrics := newBlockCache(maxSize, func() int64 { return 0 }), new(pebble.Metrics)
 		defer cache.Unref()
 		cache.baseSize = baseSize
-		for tableSize, expectedSize := range map[uint64]int{0: baseSize, 4 << 30: baseSize + 128<<20, 100 << 30: baseSize + maxIndexSize} {
+		for tableSize, expectedSize := range map[uint64]int{1 << 20: 4 * baseSize, 4 << 30: baseSize + 128<<20, 100 << 30: baseSize + maxIndexSize} {
 			metrics.Table.Local.LiveSize = tableSize
 			cache.limitBlocks(metrics)
 			if size := maxSize - len(cache.reservations)*reservationUnit; size != expectedSize {

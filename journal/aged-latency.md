@@ -51,7 +51,8 @@ On the large machine at 30,000/s, a mark took 55 ms instead of 160, but more mis
 A limit of 4 GiB instead of 1.5 on the garbage between collections was part of both runs, and was not measured by itself.
 
 The costs: a ten-row scan of 2.2 GB takes 75 µs instead of 55. A pass of version GC over 400 MB took 1.6 to 1.8 µs a version, and 1.0 to 1.2 in the previous release. Tables that fit into the old
-bound therefore keep it, which took that pass from 2.4 µs to 1.3 and 1.6 on busy cores.
+bound therefore keep it, which took that pass from 2.4 µs to 1.3 and 1.6 on busy cores. In alternation it took 0.8, 1.0 and 1.1, against the release's 1.2 and 1.3;
+a third pass of the release took under a second, for which its benchmark reports no figure.
 
 Two faults showed under overload. Each reservation of 1 MiB takes every shard's lock, and waits for readers that are in the run queue, so the first call after a start blocked the sampler of
 the metrics for 20 s. It now precedes the first read, and any call stops after 100 ms. Making room for the next memtable evicted blocks for up to 470 ms each second, and is gone.

@@ -49,9 +49,17 @@ The target was 1.3 times the release, about 95,000 transfers/s. At 26 vCPUs that
 goroutine for each call cannot reach it. 32 clients stay near 64,000 transfers/s: each of their writes carries few frames, and they take 145 us. At 30,000 transfers/s the
 processes use 23 vCPUs, at 8.5 socket writes for a transfer, and no variant had a read p99 below 4.4 ms.
 
-**On 8 cores a single client is still slower than the release.** Each build ran its own servers and client, alternately, for 6 s after 6 s, on a busy machine with 500,000 wallets:
-25,316, 24,304 and 24,392 transfers/s at 214 + 74 us, against 32,160, 29,734 and 25,621 at 191 + 58. A fifth of the new client's profile was still the first touch of its heap, which
-a slower run takes longer to finish. That does not explain the servers' part, and the cause was not isolated.
+**On 8 cores a single client has the release's rate, at more CPU time of its own.** Each build ran its own servers and client, alternately, on a busy machine with 500,000 wallets.
+
+| Warm-up + run | Transfers/s | The release's | CPU of servers + client, us | The release's |
+| --- | --- | --- | --- | --- |
+| 6 + 6 s | 25,316, 24,304, 24,392 | 32,160, 29,734, 25,621 | 214 + 74 | 191 + 58 |
+| 12 + 6 s | 22,444, 26,260, 28,816, 25,430 | 26,232, 24,418, 25,215, 26,807 | 198 + 64 | 205 + 57 |
+
+Short runs remain slower: 0.83 and 0.98 times the release in the first 8 s, and 0.85 to 1.07 in four runs with both builds at once on the same cores. The release's client ran at 1.04 times its own rate on the
+new servers, and both clients caused about the same commands, entries, syncs and socket writes there. Shared homes from 0 or 16 batches, and a leader that always confirms reads, gave 0.84 to 1.04 with both builds at once, so no
+threshold changed. The difference is in the client. In simultaneous profiles a transfer took 80 us against 65: 3.9 more in the recording of waits and slow calls, 3.6 in the first touch of the heap, 3.2 in routing
+and 2.8 in the choice of a batch's path.
 
 ## Against PostgreSQL
 One wallet workload with merchant skew and its reads, on 12 vCPUs for three replicas and 4 for the client. Each run had 6 s after 3 s, and the databases alternated. The perkv runs with

@@ -89,7 +89,7 @@ A run of [docs/workloads.md](../docs/workloads.md) on other cores showed three f
 These cases last a second or less, and their CPU time includes whichever flush falls into them.
 
 The benchmark of a collected version included a compaction, which an idle range now runs to return its space and the release's did not. It is now timed separately.
-The pass alone takes 1.6 to 1.8 us for a version against the release's 1.0 to 1.2, in three pairs. The profiles differ only in block reads: the release had
+Before small stores [kept the larger cache](aged-latency.md#the-block-cache), the pass alone took 1.6 to 1.8 us for a version against the release's 1.0 to 1.2, in three pairs. The profiles differ only in block reads: the release had
 the 400 MB of the benchmark in its block cache, which is [now bounded](aged-latency.md#the-block-cache). A pass over more data than that cache holds reads its blocks in both.
 
 Scans with that bound, in pairs on a busy machine. The last three pairs through the client had 3 vCPUs, and the others 8.

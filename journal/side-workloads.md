@@ -178,3 +178,39 @@ Paired slices on 8 cores. Each figure is the median of one series of 4 to 6 pair
 | 10,000 wallets, 128 callers | 129 |
 | One payee, 2,048 callers, if a single hot key also delays the split | 90, 93, 97 |
 | The same, as it is now | 99 |
+
+## The final comparison
+
+The release and `85c01950` alternated, each with its own client and three stores, on 8 reserved vCPUs of a machine with a load average of 23 to 150. Runs took 1 to 6 s, and single ones
+vary by a quarter. The wallet mix, the random keys and JSON ran on `54b8bf36`, which differs in the block cache's size. Each figure is the median of its runs.
+
+| Workload | Release | This build | Share of the release's speed, % | Runs of each |
+| --- | --- | --- | --- | --- |
+| [The wallet mix](client-cpu.md#what-stands-in-the-way), one client with 4,096 callers, transfers/s | 25,724 | 25,845 | 100 | 4 |
+| Ten wallets, 256 callers | 7,456 | 7,708 | 103 | 5 |
+| 1,000 wallets, 128 callers | 7,900 | 8,558 | 108; 95 by adjacent runs | 5 |
+| A hot payer, 512 callers | 27,297 | 26,265 | 96 | 5 |
+| Declined transfers, 256 callers | 60,191 | 106,181 | 176 | 5 |
+| Repeated transfers, 256 callers | 77,178 | 112,856 | 146 | 5 |
+| The gateway's gRPC, 256 callers | 9,409 | 9,316 | 99 | 3 |
+| The gateway's JSON, 256 callers | 6,607 | 6,764 | 102 | 3 |
+| TiKV's client, 256 callers | 7,155 | 7,401 | 103 | 3 |
+| TiKV's client, 16 callers | 1,494 | 1,738 | 116 | 15 |
+| A single caller's median, us: a transfer; on the same two wallets; a read | 2,116; 2,175; 605 | 1,513; 1,257; 507 | 140; 173; 119 | 5 |
+| Batches of 1,000 adjacent keys, 8 callers, batches/s | 310 | 378 | 122 | 5 |
+| Batches of 1,000 random keys, 8 callers, from an empty cluster | 304 | 204 | **67** | 3 |
+
+One run with 16 TiKV callers fell to 417 transfers/s, like those above; the cause is still unknown. The release's slowest had 735.
+
+### Batches of random keys
+
+The load meter attributes the size of a write to its first key. From 64 KiB on, that key is always sampled and makes up half of the samples, so a load split cuts off only the start of a range.
+After 6 s, three quarters of the key space were still in one range, where the release had 8 to 13 even ones.
+
+| Batches/s, three runs of 4 s | Release | First key | Random key |
+| --- | --- | --- | --- |
+| Stores of 3 threads | 327, 264, 304 | 197, 204, 217 | 229, 238, 251 |
+| Stores of 8 threads, as many as the CPUs | 300, 287, 293 | 191, 205, 210 | 300, 253, 272 |
+
+With a random key the splits are even. Stores of 3 threads then have 19 to 25 ranges, because the limit for a split follows the threads, and each batch writes to all of them.
+This build still samples the first key.

@@ -137,7 +137,10 @@ func (a *Audit) checkRecoveryWrite(write recoveryWrite, rows map[string][]byte, 
 		return nil
 	}
 	a.incrementCount("recovery.partial_writes")
-	isListed := func(listed reportedTransaction) bool { return slices.Contains(listed.CommittedKeys, presentKeys[0]) }
+	// The report omits a key that still had its lock, which the read has resolved since. Each key belongs to one write.
+	isListed := func(listed reportedTransaction) bool {
+		return slices.ContainsFunc(presentKeys, func(key string) bool { return slices.Contains(listed.CommittedKeys, key) })
+	}
 	if !slices.ContainsFunc(report.Incomplete, isListed) && !slices.ContainsFunc(report.Unverified, isListed) {
 		return fmt.Errorf("only %q of %q with commit_ts=%d exist: expected the report to list that transaction", presentKeys, write.keys, write.commitTS)
 	}

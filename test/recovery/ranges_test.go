@@ -366,6 +366,29 @@ func TestTransactionWhoseSecondaryIsLostIsReported(t *testing.T) {
 	})
 }
 
+func TestReportOmitsACommittedKeyThatStillHasItsLock(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		survivor, lost := writeTwoRanges(s)
+		moveLeaders(s, survivor, "a")
+		moveLeaders(s, lost[0], "z")
+		transaction := s.BeginTransaction("a", "partial", time.Minute).LockKeys("a", "y")
+		time.Sleep(replicationDelay)
+		dropRaftMessages(s, func(from, to string) bool { return from == lost[0].Name && to == survivor.Name })
+		transaction.LockKeys("z").RequireCommit("a")
+		lostIDs := destroyDisks(s, lost...)
+		s.Network.SetFilter(nil)
+		report := s.RecoverRanges(lostIDs...)
+		if found := report.UnverifiedTransactions; len(found) != 1 || found[0].StartTS != transaction.StartTS ||
+			fmt.Sprint(found[0].CommittedKeys) != "[a]" {
+			s.T.Fatalf("audit is %+v: expected only start_ts=%d as unverified, committed on a", report.Audit, transaction.StartTS)
+		}
+		s.RequireValueAt("y", s.GetTimestamp(), "partial")
+		s.RequireValueAt("z", s.GetTimestamp(), "before")
+		startNodes(s, lost...)
+	})
+}
+
 func TestInvalidPlansAreRejected(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {

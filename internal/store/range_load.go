@@ -94,9 +94,9 @@ func (r *replica) recordScanPage(request *pb.ScanRequest, page *pb.ScanResponse)
 	r.load.addCost(request.StartKey, cost)
 }
 
-// recordWrittenSize accounts for a write of size bytes, which key stands for.
-func (r *replica) recordWrittenSize(key []byte, size int) {
-	r.load.addCost(key, writtenKeyCost*(size/bytesPerCost))
+// recordWrittenSize accounts for a write of size bytes to keys. Samples of keys[0] would move the split key toward the range's start.
+func (r *replica) recordWrittenSize(keys [][]byte, size int) {
+	r.load.addCost(keys[rand.IntN(len(keys))], writtenKeyCost*(size/bytesPerCost))
 }
 
 // recordWrite accounts for a write of keys.

@@ -33,6 +33,20 @@ func TestBackgroundPagesCountOnlyAfterAFirstPage(t *testing.T) {
 	}
 }
 
+func TestSizeOfLargeWritesSplitsARangeAmongTheirKeys(t *testing.T) {
+	r, keys := &replica{}, make([][]byte, 100)
+	for index := range keys {
+		keys[index] = []byte{byte(index)}
+	}
+	for range maxSampledKeys {
+		r.recordWrittenSize(keys, 1<<20)
+	}
+	r.load.finishInterval(loadInterval, splitLoadPerCPU, new(reservation.RankTable))
+	if key := r.load.medianKey; len(key) == 0 || key[0] < 15 || key[0] > 85 {
+		t.Errorf("median_key=%x for writes to the keys 00 to 63: expected 0f to 55", key)
+	}
+}
+
 // Each pass writes the same 25 keys, which stand for large transactions, in one interval.
 func TestLargeRequestsSplitARangeOnlyIfTheirLoadLasts(t *testing.T) {
 	var meter loadMeter

@@ -234,7 +234,7 @@ func (c *operationsCall) evaluatePrewrite(view *rangeView, effects *mvcc.Effects
 		loadKey = keys[rand.IntN(len(keys))]
 	}
 	view.recordWriteAt(loadKey, keys)
-	view.recordWrittenSize(c.keys[0], size)
+	view.recordWrittenSize(c.keys, size)
 	commitTS, lock, err := view.columns.EvaluateQueuedPrewrite(effects, &c.prewrite, minCommitTS, c.getQueuedKey())
 	if conflict, isCoded := errors.AsType[*pb.Error](err); isCoded && conflict.Code == pb.Code_CODE_WRITE_CONFLICT {
 		return c.rejectKey(conflict.Key)

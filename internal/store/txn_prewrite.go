@@ -54,7 +54,7 @@ func (s *store) prewriteKeys(ctx context.Context, request *pb.PrewriteRequest, r
 				return err
 			}
 			view.recordWrite(keys)
-			view.recordWrittenSize(keys[0], size)
+			view.recordWrittenSize(keys, size)
 			headerSize, minCommitTS := len(effects.Data), s.meta.GetHighestTimestamp()+1
 			response.CommitTs, lock, err = view.columns.EvaluatePrewrite(effects, request, minCommitTS)
 			if response.CommitTs != 0 {

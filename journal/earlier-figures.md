@@ -3,6 +3,65 @@
 These tables stood in the manual at `801dc0e`. Most were measured on earlier builds, and no other entry has their runs. The manual has since replaced or
 shortened them. "The present client" and "the current code" mean the build of that time.
 
+## The wallet mix at `d0aa8ed`
+
+A † run is one in which the vCPUs waited for the host for 10 s or more in all. [release-comparison.md](release-comparison.md) has the later runs.
+
+### Against PostgreSQL
+
+PostgreSQL 18 with 3 replicas is the fastest of the peers that were tried (etcd, MongoDB). Both run the same transfers and
+reads, without the report, on 12 server and 4 client vCPUs: 1,000,000 wallets, a closed loop, 15 s after a 5 s warm-up, on
+fresh data and alternately. perkv has 2,048 callers and PostgreSQL 192, its best. An earlier version, commit `d0aa8ed`, built with cgo. A fault test
+loaded the other 14 vCPUs meanwhile, which slows both.
+
+| Skew | Database | Transfers/s, 3 runs | Server CPU, µs | Client CPU, µs | Ratio of the medians |
+| --- | --- | --- | --- | --- | --: |
+| Uniform | perkv | 33,878, 42,815, 42,275 | 225 to 262 | 73 to 88 | 3.08 |
+| | PostgreSQL | 9,389, 14,022, 13,740 | 701 to 933 | 212 to 281 | |
+| Merchant | perkv | 40,731, 42,805, 41,037 | 230 to 241 | 76 to 79 | 4.45 |
+| | PostgreSQL | 8,609, 9,220, 9,580 | 953 to 1,061 | 259 to 281 | |
+
+The goal is 3. Each pair of runs has a ratio of 3.05 or more; the slowest run of perkv over the fastest of PostgreSQL gives 2.42 and 4.25.
+
+### Within the latency bounds
+
+```sh
+scripts/bench-wallet.sh bin/perkv --wallet-count 1000000 --warmup 10s --duration 15s --skew merchant --rate 30000
+```
+
+An open loop, timed from the scheduled arrival. Every run held its rate to within 1% and had no error. These figures are of an earlier version,
+commit `d0aa8ed`, built without cgo as the releases are. Its first and third runs are † runs.
+
+| Skew | Transfers/s | Transfer p50 / p99 / p99.9, ms | Read p50 / p99 / p99.9, ms | Busiest merchant p99, ms | Server / client CPU, µs |
+| --- | --: | --- | --- | --: | --- |
+| Merchant | 30,000 | 9.8 / 24 / 36 | 2.1 / 6.4 / 12 | 33 | 540 / 122 |
+| | 30,000 | 6.2 / 18 / 29 | 1.7 / 4.2 / 10 | 23 | 588 / 124 |
+| | 30,000 | 6.6 / 19 / 31 | 1.7 / 4.8 / 14 | 24 | 566 / 121 |
+| | 40,000 | 12 / 33 / 54 | 2.5 / 9.2 / 24 | 40 | 422 / 107 |
+| | 40,000 | 8.7 / 21 / 35 | 1.8 / 5.1 / 14 | 25 | 448 / 108 |
+| | 40,000 | 8.5 / 21 / 38 | 1.8 / 5.6 / 19 | 27 | 438 / 104 |
+| One payee | 20,000 | 6.3 / 11 / 15 | 1.5 / 3.4 / 7.2 | 11 | 497 / 155 |
+| | 20,000 | 5.7 / 9.6 / 12 | 1.4 / 2.8 / 4.8 | 9.6 | 471 / 141 |
+| | 20,000 | 5.4 / 43 / 97 | 1.4 / 2.7 / 6.6 | 43 | 450 / 133 |
+
+With a million wallets and in short runs, the machine holds 30,000 transfers/s, or 20,000 into one wallet, within the bounds in two of
+three runs. The goal of 80,000 is not met. Far below saturation most of the CPU time is wake-ups and system calls for small batches.
+
+### At saturation
+
+Uniform skew was measured on an earlier version, with the script above, `--concurrency 4096 --warmup 8s --duration 10s` and no `--rate`. Its first and third runs, and the
+first of the baseline, are † runs. The baseline is commit `3ff0c32`, the
+first that ran the mix ([journal/baseline.md](baseline.md)); the two alternated.
+
+| Commit | API | Skew | Transfers/s, 3 runs | Transfer p99, ms | Server / client CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| `d0aa8ed` | Batch | Uniform | 65,979, 81,060, 74,477 | 51 to 67 | 232 to 258 / 70 to 78 |
+| | Interactive | Uniform | 45,706, 51,689, 53,359 | 100 to 141 | 310 to 325 / 131 to 134 |
+| Baseline | Interactive | Uniform | 34,777, 49,679, 49,484 | 82 to 165 | 378 to 478 / 108 to 133 |
+
+The interactive API reaches 64 to 72% of the batch API's rate; the goal is 60%. Under merchant skew, that version's busiest merchant had a p99 of 1.3 to 1.4 times the overall
+one. The baseline has no batch API, and under merchant skew it reached about 7,300 transfers/s, with timeouts.
+
 ## Failover and overload
 
 Real processes on loopback, with the wallet mix and 200,000 wallets. Unless stated, nodes and client had 7 vCPUs of an AMD EPYC virtual

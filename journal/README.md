@@ -94,7 +94,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [scale](scale.md): The wallet mix on many machines.
 - [separate-machines](separate-machines.md): The new request path with real round trips.
 - [cost-of-fixes](cost-of-fixes.md): What the bug fixes cost under load.
-- [release-comparison](release-comparison.md): The wallet mix against the release, and what slows a single client.
+- [release-comparison](release-comparison.md): The wallet mix against the release and the first version, and what slowed a single client.
 
 ## Code and tests
 

@@ -1,5 +1,59 @@
 # The wallet mix against the release
 
+## `85c01950`
+`85c01950` ("new") and the release `a125263` alternated three times, release first, on a 32-core AMD EPYC virtual machine that ran nothing else, built without cgo. Each run has a new cluster,
+a 6 s warm-up and 12 s of the wallet mix, with merchant skew unless stated. Closed loops have 4,096 callers in all. Several client processes have 2 threads each. No run had an error or a wrong answer,
+and none was discarded. Each cell has the three runs in order. Steal is the CPU time that the host withheld from all vCPUs in the run's 30 s or so, set-up included.
+Measured by the host, the vCPUs waited for 305, 87 and 30 s in the release's rounds of 4 minutes, and for 76, 28 and 76 s in the new version's.
+
+| Stores, client processes, wallets | Version | Transfers/s | Transfer p50, ms | Transfer p99, ms | Read p50, ms | Read p99, ms | Server CPU, us | Client CPU, us | Steal, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3, 1, 1 million | Release | 59,877, 62,098, 68,989 | 39, 32, 27 | 108, 82, 75 | 6.1, 7.7, 7.1 | 22, 22, 22 | 280, 258, 256 | 80, 77, 76 | 51, 68, 17 |
+| | New | 71,837, 79,228, 73,550 | 29, 24, 27 | 69, 58, 62 | 6.5, 6.5, 6.8 | 18, 16, 18 | 257, 249, 254 | 76, 73, 74 | 3, 0, 25 |
+| 3, 32, 1 million | Release | 45,789, 54,235, 54,143 | 40, 34, 33 | 182, 141, 141 | 9.5, 8.4, 8.5 | 31, 27, 27 | 372, 333, 335 | 160, 142, 143 | 39, 2, 1 |
+| | New | 58,447, 70,090, 60,485 | 33, 26, 32 | 156, 116, 149 | 6.3, 6.0, 6.3 | 31, 26, 28 | 289, 267, 284 | 162, 135, 155 | 4, 0, 3 |
+| 24, 8, 4 million | Release | 27,460, 32,661, 32,405 | 51, 43, 43 | 193, 156, 154 | 21, 18, 18 | 68, 56, 57 | 843, 709, 713 | 108, 92, 91 | 30, 1, 4 |
+| | New | 49,199, 49,121, 47,568 | 31, 30, 32 | 70, 70, 74 | 12, 12, 12 | 42, 42, 42 | 413, 414, 430 | 113, 114, 118 | 23, 14, 2 |
+| 3, 8, 4 million, `--range-count 400` | Release | 44,874, 52,418, 51,183 | 54, 48, 49 | 235, 206, 211 | 5.7, 4.3, 4.5 | 30, 25, 26 | 437, 410, 420 | 102, 94, 95 | 76, 13, 3 |
+| | New | 70,370, 73,093, 62,640 | 31, 30, 34 | 87, 82, 103 | 5.2, 5.2, 5.6 | 25, 24, 28 | 280, 274, 294 | 97, 93, 105 | 1, 0, 25 |
+| 3, 1, 1 million, `--api interactive --skew uniform` | Release | 46,567, 61,168, 58,942 | 39, 31, 32 | 120, 67, 66 | 10, 8.7, 9.0 | 37, 21, 22 | 302, 279, 292 | 134, 121, 125 | 88, 0, 1 |
+| | New | 69,474, 66,756, 63,707 | 27, 28, 29 | 52, 60, 58 | 7.8, 8.1, 8.4 | 20, 21, 22 | 240, 257, 256 | 107, 115, 118 | 0, 1, 19 |
+
+In that order, the ratios of the medians are 1.18 (target 1.3), 1.12 (target 1.4), 1.52 (target 2), 1.37 (target 1.7), 1.13 (target 1.2). No target is met. The release had more steal, above all with one
+client: against its best run, the new version's median there is 1.07. A single client is no longer slower than the release's, as it was at `0f2d385`. The limits are in [client-cpu.md](client-cpu.md#what-stands-in-the-way).
+
+| Skew, transfers/s, client processes | Version | Transfers/s | Transfer p50, ms | Transfer p99, ms | Read p50, ms | Read p99, ms | Server CPU, us | Client CPU, us | Steal, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Merchant, 30,000, 8 | Release | 29,998, 29,992, 29,994 | 8.5, 6.9, 7.6 | 28, 20, 23 | 3.0, 2.6, 2.8 | 9.7, 7.8, 8.8 | 558, 567, 571 | 176, 176, 178 | 14, 1, 3 |
+| | New | 29,953, 30,008, 29,999 | 7.1, 5.4, 6.1 | 54, 13, 26 | 2.5, 1.9, 2.1 | 19, 5.5, 20 | 453, 497, 494 | 219, 235, 236 | 38, 0, 1 |
+| One payee, 30,000, 1 | Release | 30,002, 30,005, 29,997 | 7.5, 6.7, 7.1 | 17, 13, 16 | 1.5, 1.4, 1.4 | 4.2, 3.9, 4.3 | 381, 376, 386 | 128, 124, 128 | 3, 1, 1 |
+| | New | 29,992, 29,993, 30,001 | 5.7, 6.0, 6.8 | 11, 12, 18 | 1.1, 1.1, 1.2 | 4.0, 4.1, 4.6 | 348, 345, 352 | 151, 149, 154 | 0, 0, 0 |
+| One payee, 20,000, 1 | Release | 20,002, 19,995, 19,997 | 6.2, 5.9, 5.9 | 13, 12, 11 | 1.4, 1.4, 1.4 | 3.9, 3.6, 3.5 | 504, 482, 486 | 157, 147, 149 | 2, 1, 1 |
+| | New | 19,999, 19,999, 20,000 | 5.2, 6.0, 5.4 | 9.0, 14, 10 | 1.1, 1.2, 1.1 | 3.0, 4.0, 3.0 | 439, 400, 448 | 186, 170, 187 | 6, 11, 0 |
+
+30,000 transfers/s into one wallet hold the bounds of 20 and 5 ms in every run, as in the release. With merchant skew, no run reaches the target of 12 and 4 ms, or the bounds. The new version's medians are lower,
+but **two of its three read p99s are twice the release's worst**. The first had steal. The third had almost none, and its cause is unknown: its p99.9 of 90 and 104 ms suggests one stall.
+At these rates the clients use a sixth to a third more CPU time than the release's.
+
+### Against the first version
+`3ff0c32` and `85c01950` alternated on another such machine, with one client, 4,096 callers, a million wallets, and 10 s after 4 s. The host was contended: the vCPUs waited for 239, 255 and 83 s
+in the first version's rounds of 46 s, and for 372, 202 and 60 s in the new version's of 90 s. No run had a wrong answer.
+
+| Skew | Version, API | Transfers/s | Transfer p99, ms | Read p99, ms | Server CPU, us | Client CPU, us | Errors | Steal, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Merchant | First, interactive | 4,337, 3,914, 5,978 | 10,789, 11,698, 11,387 | 53, 26, 12 | 3,382, 3,235, 2,674 | 833, 829, 660 | 1,892, 2,566, 2,257 | 123, 168, 54 |
+| | New, batch | 40,258, 52,250, 68,041 | 138, 93, 68 | 37, 22, 18 | 341, 275, 257 | 94, 88, 77 | 0 | 108, 87, 20 |
+| Uniform | First, interactive | 26,648, 33,010, 40,306 | 172, 141, 113 | 61, 45, 41 | 533, 463, 433 | 150, 125, 119 | 0 | 116, 87, 29 |
+| | New, batch | 64,562, 63,443, 69,870 | 82, 64, 55 | 21, 19, 18 | 258, 249, 246 | 79, 79, 77 | 0 | 43, 61, 25 |
+
+The ratios of the medians are 12 and 2.0. The pairs give 9.3, 13 and 11, and 2.4, 1.9 and 1.7: the uniform ratio falls with the steal.
+
+### A backup, a standby and a feed at 20,000 transfers/s
+These runs followed the new version's above, and [the manual](../docs/performance.md#continuous-backup-and-standby) has all of them. The lags meet their targets of 1 s for the feed and 10 s for the
+others, and the servers' CPU time did not rise. In the first two pairs the p99 was 1.6 to 2 times as high with the three, but so was the steal (1.3 and 1.9 times), so only the third pair shows
+that they leave the latency unchanged. Over 14 s of load, `perkv watch` used 5.8 to 6.6 s of CPU time, `perkv backup` 1.0 to 1.4 s and the applier 2.7 to 3.7 s.
+
+## `0f2d385`
 `0f2d385` ("new") and the release `a125263` alternated three times on an idle 32-core AMD EPYC machine, built without cgo. Each run has a new cluster,
 a 6 s warm-up and 12 s of the wallet mix with merchant skew. Closed loops have 4,096 callers in all. Several client processes have 2 threads each. No run had an error or a wrong answer.
 Each cell has the three runs in order. Steal is the CPU time that the host withheld from all vCPUs in the run's 30 s or so, set-up included.
@@ -17,7 +71,7 @@ Each cell has the three runs in order. Steal is the CPU time that the host withh
 
 No target is met, and a single client is slower than in the release. The release's runs had more steal, which favors the new version.
 
-## 30,000 transfers/s
+### 30,000 transfers/s
 An open loop from 8 clients, on 3 stores and a million wallets. The host withheld 6 to 27% of the CPU time, and the latency follows that share in both versions. So these runs
 neither show nor refute the target, a p99 of 12 ms for transfers and 4 ms for reads. None had an error. The interactive API and a single payee were not measured.
 
@@ -26,7 +80,7 @@ neither show nor refute the target, a p99 of 12 ms for transfers and 4 ms for re
 | Release | 30,647, 30,291, 29,548 | 321, 555, 746 | 100, 171, 193 | 478, 419, 388 | 165, 148, 146 | 93, 210, 250 |
 | New | 29,462, 29,683, 30,002 | 1,629, 378, 43 | 471, 140, 18 | 362, 376, 511 | 174, 179, 221 | 272, 191, 60 |
 
-## The CPU time of a single client
+### The CPU time of a single client
 Three stores and one client on 8 cores of a busy machine: 500,000 wallets, 4,096 callers, 4 s of warm-up and 6 s, with the client under `perf record`.
 
 | Version | Transfers/s | Server CPU, us | Client CPU, us |

@@ -204,7 +204,7 @@ One run with 16 TiKV callers fell to 417 transfers/s, like those above; the caus
 
 ### Batches of random keys
 
-The load meter attributes the size of a write to its first key. From 64 KiB on, that key is always sampled and makes up half of the samples, so a load split cuts off only the start of a range.
+The load meter attributed the size of a write to its first key. From 64 KiB on, that key was always sampled and made up half of the samples, so a load split cut off only the start of a range.
 After 6 s, three quarters of the key space were still in one range, where the release had 8 to 13 even ones.
 
 | Batches/s, three runs of 4 s | Release | First key | Random key |
@@ -213,4 +213,4 @@ After 6 s, three quarters of the key space were still in one range, where the re
 | Stores of 8 threads, as many as the CPUs | 300, 287, 293 | 191, 205, 210 | 300, 253, 272 |
 
 With a random key the splits are even. Stores of 3 threads then have 19 to 25 ranges, because the limit for a split follows the threads, and each batch writes to all of them.
-This build still samples the first key.
+The meter now samples a random key.

@@ -92,7 +92,8 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [baseline](baseline.md): The first version that ran the wallet mix.
 - [single-machine](single-machine.md): The wallet mix on one machine, against the roofline.
 - [scale](scale.md): The wallet mix on many machines.
-- [separate-machines](separate-machines.md): The new request path with real round trips.
+- [separate-machines](separate-machines.md): The new request path with real round trips, on 12 and 60 stores.
+- [time-breakdown](time-breakdown.md): Where the time goes on 60 stores, beside the hardware's limit.
 - [cost-of-fixes](cost-of-fixes.md): What the bug fixes cost under load.
 - [release-comparison](release-comparison.md): The wallet mix against the release and the first version, and what slowed a single client.
 

@@ -256,3 +256,69 @@ table's bulk load uses transactions of a few thousand ascending keys.
   them, at about 0.3 µs a row. The queue's rows are from a later run, on 3 shared vCPUs of an Intel Xeon.
 - In the storage engine, nine reads of one key take 0.09-0.11 ms at 100,000 versions and 0.10-0.12 ms at a million
   (`go test ./internal/mvcc -run '^$' -bench ManyVersions`).
+
+## Separate machines
+
+Virtual machines whose tunnels took about half of their CPU time, with an idle round trip of 3 to 4 ms. Each figure is one run unless stated. [scale.md](scale.md) has the causes.
+
+### From 3 to 1,000 stores
+
+These figures predate the [fast path](../docs/batches.md).
+
+![Transfers per second from 3 to 1,000 stores](../docs/images/scaling.svg)
+
+Each store has its own machine of 4 vCPUs. Latencies are p50 / p99 in ms.
+
+| Stores | Wallets | Skew and load | Transfers/s | Transfer | Busiest merchant's p99 | Read | Server CPU, µs | Errors |
+| --: | --: | --- | --: | --- | --: | --- | --: | --: |
+| 3 | 1 million | single, 5,000/s, 40 s | 4,999 | 44 / 73 | 73 | 12 / 20 | 482 | 0 |
+| 3 | 1 million | uniform, closed loop, 12 s | 23,353 | 95 / 191 | | 19 / 48 | 286 | 0 |
+| 3 | 1 million | merchant, closed loop, 12 s | 22,717 | 91 / 249 | 304 | 20 / 53 | 264 | 0 |
+| 12 | 8 million | merchant, closed loop, 20 s | 31,822 | 132 / 392 | 452 | 26 / 89 | 589 | 0 |
+| 60 | 40 million | merchant, 80,000/s, 10 min | 80,004 | 86 / 406 | 695 | 41 / 94 | 969 | 0 |
+
+The rows for 3 stores are median runs. In three pairs, merchant skew reached 90, 102 and 108% of uniform.
+
+One wallet met the latency bounds for the measured round trip in 4 of 4 runs, with p99s of 60 to 85 ms against 74 to 108 and of 20 to 33 ms
+against 25 to 38. Leave 10 s between runs: in a virtual machine, the exit of one load generator can stall the next. Of 8 runs without that pause,
+3 missed the transfer bound, two of them with an unexplained stall of about half a second.
+
+### 60 stores
+
+The cluster had 3 zones, 5 meta members and 240 ranges, and loaded its wallets in 15 s. It held 80,000 transfers/s and 300,000
+reads/s with the report running, but **not within the latency bounds**. With the round trip's p99 of 21 ms under that load,
+they are 188 ms for transfers and 68 ms for reads. Measured from their hosts, the median machine used 93% of its CPUs and the
+busiest 99%; a store process used about 1.2 cores. At a tenth of the load the p99s were about 70 and 30 ms.
+
+At twice the peak the cluster refuses the excess: five of the six clients together committed 93,000 of their 133,000 transfers/s.
+
+These faults were injected at the peak rate, where the machines have no CPU to spare. A failed store delays every hot key,
+whose backlog then takes a few seconds to drain.
+
+| Fault | Longest read | Longest transfer | Errors |
+| --- | --: | --: | --- |
+| A step from 10% to 100%, by new clients | | | None. Two other cold starts, right after an earlier run, refused calls for 5 to 7 s. |
+| A killed store | 1.4 s | 3.9 s | None |
+| A store paused for 8 s | 1.4 s | 7.3 s, after it resumed | None |
+| A killed oracle leader | 1.8 s | 6.1 s | None |
+| A destroyed store | 2.5 s | 7.1 s | None. Its replicas were rebuilt after 80 s, of which 60 s are the repair delay. |
+| A zone cut off for 20 s | | | 58,000 to 68,000 transfers/s commit, and the rest are refused or time out. |
+| A restart of each meta member | 1.4 s | 4.4 s | None |
+| A restart of 12 stores, one every 4 s | | | 411 of 20 million calls |
+| A restart of all stores, four every 5 s | | | Up to 37% of the calls fail, over 10 s. |
+
+These runs precede the [pacing of a returning store's backlog](../docs/replication.md#catching-up) and the drain of a stopping store.
+Restart stores outside the peak, or keep CPU in reserve ([deployment.md](../docs/deployment.md)).
+
+### Power loss
+
+5 stores and 3 meta members at 3,000 transfers/s went through power loss on one, two and all nodes, partitions, a slow
+disk, clock jumps and a destroyed node. No acknowledged commit was lost, the replicas agreed, and failover took 1.0 to 1.5 s.
+
+### An hour without faults
+
+3 stores and 3 meta members on 3 vCPUs of one machine were offered 5,483 transfers/s for an hour, 80% of their capacity with version
+garbage collection running. No election timeout occurred (`perkv_raft_election_timeouts_total`), and balancing moved about 90 leaders. Other
+jobs shared the machine, and for 12 minutes the cluster was overloaded: 1.25 million of 94 million calls failed. Commit `27bffd0`.
+
+On separate machines, a store whose host took 40% of its CPU time fell silent several times, and lost its leaders.

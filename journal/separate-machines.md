@@ -11,7 +11,7 @@ a packet almost nothing. There they gave 1.0 to 1.3 times the release's throughp
 3. Does node health tell a slow store from hosts that differ by a factor of 2?
 4. Does every acknowledged transfer survive a power loss on all nodes, now that one follower is lazy, and does the cluster return by itself?
 
-The smallest cluster in which a transfer's ranges rarely share a store is a fifth of Dover's: 12 stores of 4 vCPUs in 3 zones, 8 million
+The smallest cluster in which a transfer's ranges rarely share a store is a fifth of the target: 12 stores of 4 vCPUs in 3 zones, 8 million
 wallets, 1,600 ranges and 16,000 transfers/s, with 3 meta members and 12 client processes on 3 machines.
 
 ## 12 stores
@@ -122,4 +122,4 @@ Wrong guesses:
 - We blamed the oracle's relays and rate limit for its latency. Neither was in use.
 - The store that limited the third cluster was expected to lead the busiest merchant. It led no hot key.
 
-[time-breakdown.md](time-breakdown.md) has the final runs.
+[docs/scaling.md](../docs/scaling.md) has the final runs, and [time-breakdown.md](time-breakdown.md) where their time went.

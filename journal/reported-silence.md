@@ -53,4 +53,5 @@ At 80,000 transfers/s, with this change and the [corrected limit](backlogs.md#th
 
 A store with a verdict of slowness campaigned 1 s late, so that a healthy voter would win. It did so even if the other survivor was slow too, or had the shorter log, and the
 [rule for jitter](node-health.md#jitter) gives a verdict to up to a fifth of the stores. The delay now applies only beside a healthy voter, and ends once that voter shows a shorter
-log (`TestSlowVerdictDelaysNoElectionThatNeedsTheSlowNode`). That run precedes this correction.
+log (`TestSlowVerdictDelaysNoElectionThatNeedsTheSlowNode`). That run precedes this correction. The one run after it was worse: no failed call, but a slowest transfer of 5.7 s, and
+almost no commit in the first second. Its logs were not analysed, so the correction is not shown to help on machines.

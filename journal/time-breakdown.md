@@ -37,7 +37,7 @@ A transfer with its 3.75 reads inserts 12 versions at 6 µs each, and needs abou
 work in large batches. The report, absence checks, version GC and the coordination of batches add about 100 µs. These are estimates from benchmarks of the parts.
 240 vCPUs could then commit 960,000 transfers/s if packets cost nothing.
 
-The cluster saturates at about a quarter of that, and its latencies are about four times their limits. So it is not within twice the limit.
+On little data, the cluster saturates at about a quarter of that, and its latencies are about four times their limits. So it is not within twice the limit.
 
 ## What stands in the way
 

@@ -194,3 +194,9 @@ The same review planted three bugs in the [bypass of package raft](entry-cpu.md)
 | A leader commits on one sync | Seeds 1 and 2 fail | Not run |
 | A follower acknowledges before its sync | Seed 1 fails with 66 violations | Fails |
 | A leader counts its own entry before its sync | 50 seeds pass | Fails |
+
+## The audit's check of a recovery report
+
+`checkRecoveryWrite` looked for the first present key of a partial write in the report. It now accepts any present key, because the report omits a secondary
+that still has its lock ([the run](independent-check.md#final-check)). A model that did not write the change found it as strict: each key belongs to one write.
+`TestPartialWriteMustBeInTheRecoveryReport` shows that an unlisted write still fails.

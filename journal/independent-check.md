@@ -705,3 +705,45 @@ Each had rounds of 40 s on 3 vCPUs, which all nodes and clients shared, so the l
 | `7e7724b` | 3 and 5; 5; 3, upgraded | 280 s | 116335600 | 71,820 | 80,118 | 48; 22; 11 | 296; 480 |
 
 The script itself also passed with 160 s at `cd4a65f`, on the same 3 vCPUs. These runs do not check power loss, clock errors, TLS or S3. Loopback connections are not paced, and at this load a client seldom has enough callers to group them.
+
+## Final check
+
+These ran on `85c0195`, side by side on disjoint cores of one saturated 32-vCPU machine with one disk.
+
+| Check | vCPUs | Result |
+| --- | --: | --- |
+| Simulation, seeds 1 to 5,000 | 7 to 24 | All pass |
+| Fault test, 10 minutes, seed 3535946052 | 2 | Passes: 96,606 transfers and 17,700 recorded commits |
+| Audit, five replicas, 10 minutes, seeds 3732309150 and 3784334821 | 6 for both audits | Pass: 131,566 and 190,488 commits |
+| Audit, three replicas, seed 517909706 | | No violation in 10 minutes and 145,053 commits. **Failed** in the recovery of ranges (below). |
+| The same with the corrected checker, seed 2380312761 | | No violation in 4 minutes and 76,291 commits. **Failed**, because [a store exited](bugs/late-heartbeat-refuses-a-successor.md). |
+| Both audits for 2 minutes on `a63d7b0`, seeds 2695973231 and 2712859401 | 8 | Pass, with their recoveries and promotions: 69,113 commits, and 170 partial writes, all reported |
+
+### A partial write that seemed unreported
+
+A batch with an unknown outcome had two of its three keys after `perkv recover`, and the checker found its first key in no listed transaction. The report was not saved, so the
+sequence comes from the survivors' Raft logs:
+
+1. Both secondaries were locked. The primary's commit reached only the log of the survivor, as the partition began.
+2. At least 0.75 s later, when the other side had elected leaders, the secondary in a range with a majority was rolled back.
+3. The recovery applied the survivor's uncommitted entry, as documented. The other secondary committed only in its rebuilt range.
+
+The search lists such a transaction by its primary, whose commit is above `last_commit_ts`, and omits a secondary that still has its lock
+(`TestReportOmitsACommittedKeyThatStillHasItsLock`). The checker looked only for that secondary. It [now accepts any present key](changed-tests.md#the-audits-check-of-a-recovery-report).
+
+### Load and reproduction cases
+
+These use harnesses outside the repository, except for the last row. None found a lost commit or a wrong answer.
+
+| Run | vCPUs | Result |
+| --- | --: | --- |
+| 8,000 and 40,000 callers | 3 | Pass |
+| 201 stores with restarts of a zone and of all nodes; 60 stores with a graceful stop; 20,000 ranges; growth from 3 to 6 stores | 9 | Pass |
+| Surges of 1.5, 3 and 10 times the peak | 6 + 10 | 89, 109 and 109% of the peak from one client; 94, 98 and 95% from 16 |
+| A kill of one of three stores at 80% of the peak | 6 + 10 | 16 clients recover in 4 s. With one client, 70% of the peak commits, and 36,565 transfers fail up to the run's end after 16 s: **failed**. |
+| Five slow-node faults at 500 transfers/s, p99 within 1.25 times, 3 stores | 8 | The faults pass. The step without a fault **failed**: 6 to 8 ms. |
+| The same, 6 stores | 8 | A delayed oracle (9 to 13.5 ms) and a blocked store (8 to 11.5 ms) **failed**. |
+| The same, 24 stores | 8 | No verdict in three attempts: handshakes through the harness's proxy timed out before any fault. With `801dc0e` they did too, and the harness took 5 of the 8 vCPUs. The proxy reads `/proc/net/tcp` for each connection, but sharing those reads did not help. |
+| 136 reproduction cases, 13 at a time | 9 | 133 hold. Two fail on outdated assumptions of their harness, and hold once those are corrected. Exports raised the statements' median from 5.4 to 23 ms, against a limit of 16: **failed**. On idle cores it was 3.9 ms twice, and 4.0 and 4.2 with `801dc0e`. |
+| Those cases at `d1757d0`, with a load average of up to 400 | 6 | A restart with 20,000 ranges failed 19 writes, and 8 of 10 client-go commits exceeded 2 s beside reads of an unavailable range. Both hold on idle cores. On one core, the second also fails with `801dc0e`. Two setups failed, and did not in 4 and 12 repetitions: a meta member did not listen, and a store refused leadership. |
+| `TestFaultsAtThePeakDelayNoCall` | 5 + 3 | **Failed**: a store refused calls 4 s after its restart and 0.5 s before the kill of the oracle leader. 2,121 calls failed, and the slowest took its timeout of 10 s. |

@@ -743,7 +743,8 @@ These use harnesses outside the repository, except for the last row. None found 
 | A kill of one of three stores at 80% of the peak | 6 + 10 | 16 clients recover in 4 s. With one client, 70% of the peak commits, and 36,565 transfers fail up to the run's end after 16 s: **failed**. |
 | Five slow-node faults at 500 transfers/s, p99 within 1.25 times, 3 stores | 8 | The faults pass. The step without a fault **failed**: 6 to 8 ms. |
 | The same, 6 stores | 8 | A delayed oracle (9 to 13.5 ms) and a blocked store (8 to 11.5 ms) **failed**. |
-| The same, 24 stores | 8 | No verdict in three attempts: handshakes through the harness's proxy timed out before any fault. With `801dc0e` they did too, and the harness took 5 of the 8 vCPUs. The proxy reads `/proc/net/tcp` for each connection, but sharing those reads did not help. |
+| The same, 24 stores | 8 | No verdict in three attempts: handshakes through the harness's proxy timed out before any fault. With `801dc0e` they did too, and the harness took 5 of the 8 vCPUs, but that one run finished its step without a fault. The proxy reads `/proc/net/tcp` for each connection, but sharing those reads did not help. |
+| The same, 24 stores, as two halves on an otherwise idle machine | 16 each | Pass, at up to 1.25 times |
 | 136 reproduction cases, 13 at a time | 9 | 133 hold. Two fail on outdated assumptions of their harness, and hold once those are corrected. Exports raised the statements' median from 5.4 to 23 ms, against a limit of 16: **failed**. On idle cores it was 3.9 ms twice, and 4.0 and 4.2 with `801dc0e`. |
 | Those cases at `d1757d0`, with a load average of up to 400 | 6 | A restart with 20,000 ranges failed 19 writes, and 8 of 10 client-go commits exceeded 2 s beside reads of an unavailable range. Both hold on idle cores. On one core, the second also fails with `801dc0e`. Two setups failed, and did not in 4 and 12 repetitions: a meta member did not listen, and a store refused leadership. |
 | `TestFaultsAtThePeakDelayNoCall` | 5 + 3 | **Failed**: a store refused calls 4 s after its restart and 0.5 s before the kill of the oracle leader. 2,121 calls failed, and the slowest took its timeout of 10 s. |

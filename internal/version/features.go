@@ -1,6 +1,6 @@
 package version
 
-// Each feature is one declaration: `var Name = Feature{Version2}`, or `var Name = newSafetyFix(Version2, "description")` if
+// Each feature is one declaration: `var Name = Feature{Version3}`, or `var Name = newSafetyFix(Version3, "description")` if
 // its absence risks data or a wrong answer. A new feature belongs to Latest unless a release has shipped that version.
 
 // WritePause is transport.MethodPauseWrites, which lets a TiKV DeleteRange finish beside steady writes.

@@ -22,10 +22,12 @@ const (
 	Version1 Version = 1
 	// Version2 is the first version that needs a finalization.
 	Version2 Version = 2
+	// Version3 follows the release 469ac2b4, whose clusters have Version2, or Version1 until they finalize.
+	Version3 Version = 3
 
 	// Oldest and Latest bound the versions that this build supports.
 	Oldest = Version1
-	Latest = Version2
+	Latest = Version3
 )
 
 // Decode returns the version in a protobuf or JSON field. A release without negotiation leaves the field 0.

@@ -106,7 +106,7 @@ func TestRollingUpgradeUnderTheWalletMix(t *testing.T) {
 	runStep("start the old binary on converted, old and empty directories", func() {
 		for _, n := range []*processNode{lateStore, lateMember} {
 			c.stopProcess(n, syscall.SIGTERM)
-			c.requireRejectedOldBinary(n, "has format version 3", noFiles)
+			c.requireRejectedOldBinary(n, fmt.Sprint("has format version ", datadir.FormatVersion), noFiles)
 			image := *n
 			image.dataDirectory += ".image"
 			// A meta member that finds its disk old retires its id, under every binary, before it asks to join again.

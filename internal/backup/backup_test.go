@@ -18,6 +18,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/objectstore"
 	"github.com/perkv/perkv/internal/testutil/simnet"
@@ -309,15 +310,20 @@ func TestInterruptedRestoreIsRecognizedAndResumed(t *testing.T) {
 		}
 
 		// An interruption can also leave the first rows of a file.
+		restoreContext := coordinator.WithRestoreAccess(t.Context())
 		firstRows := []client.KeyValue{{Key: formatKey(4, 0), Value: make([]byte, 8)}}
-		requireSuccess(t, session.Client.LoadRows(t.Context(), firstRows, client.LoadOptions{}))
+		requireSuccess(t, session.Client.LoadRows(restoreContext, firstRows, client.LoadOptions{}))
 
 		foreignKey := []byte("3/foreign")
 		_, err = session.Client.ExecuteBatch(t.Context(), client.SetValue(foreignKey, nil))
-		requireSuccess(t, err)
+		requireErrorIs(t, err, client.ErrPermissionDenied)
+		// Another program can still write between the creation of the marker and the protection of the ranges.
+		requireSuccess(t, session.Client.LoadRows(restoreContext, []client.KeyValue{{Key: foreignKey}}, client.LoadOptions{}))
 		_, err = restoreBackup(t.Context(), session, options)
 		requireError(t, err, "differs from the backup")
-		_, err = session.Client.ExecuteBatch(t.Context(), client.DeleteKey(foreignKey))
+		_, err = session.Client.RunTransaction(restoreContext, func(transaction *client.Transaction) error {
+			return transaction.DeleteKey(foreignKey)
+		})
 		requireSuccess(t, err)
 
 		summary, err := restoreBackup(t.Context(), session, options)

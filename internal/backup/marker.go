@@ -39,7 +39,7 @@ type marker struct {
 	clusterID string // Of the source.
 	baseTS    kv.Timestamp
 	run       string
-	// restoreTS is 0 in the restore of a single backup, which does not protect the ranges and stores none of the later fields.
+	// restoreTS is 0, and the later fields are absent, if cluster version 2 or earlier began the restore of a single backup.
 	restoreTS kv.Timestamp
 	stage     string
 	appliedTS kv.Timestamp // It is 0 in stageBase.
@@ -48,9 +48,6 @@ type marker struct {
 
 func (m *marker) encodeValue() []byte {
 	value := fmt.Appendf(nil, markerLayout, m.clusterID, m.baseTS, m.run)
-	if m.restoreTS == 0 {
-		return value
-	}
 	return fmt.Appendf(value, protectionLayout, m.restoreTS, m.stage, m.appliedTS, m.safePoint)
 }
 

@@ -27,7 +27,7 @@ type restoreJob struct {
 	manifest  *manifest // Nil if an earlier run has loaded the base.
 	marker    marker    // As this run last wrote it.
 	isResumed bool
-	reporter  *restoreReporter // Nil unless the ranges are protected.
+	reporter  *restoreReporter
 
 	addProgress func(size int64)
 	changeCount int64
@@ -49,7 +49,7 @@ func (j *restoreJob) runRestore(ctx context.Context, finish func(context.Context
 		return Summary{}, err
 	}
 	err = j.claimCluster(ctx, plan)
-	if err == nil && j.marker.restoreTS != 0 {
+	if err == nil {
 		j.reporter = j.startReporter(ctx)
 		defer j.reporter.stopReports()
 	}
@@ -82,8 +82,8 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 		return plan, err
 	}
 	j.rangeSize, j.stepSize = int64(status.Settings.RangeSizeBytes), min(int64(max(len(status.Stores), 1))*stepSizePerStore, maxStepSize)
-	if j.protectsRanges() && !version.DecodePair(j.session.Meta.GetCluster().ClusterVersion).Active.Includes(version.ContinuousBackup) {
-		return plan, errors.New("a standby, and the restore of a continuous backup, need a finalized upgrade: run `perkv upgrade finalize`")
+	if !version.DecodePair(j.session.Meta.GetCluster().ClusterVersion).Active.Includes(version.ContinuousBackup) {
+		return plan, errors.New("a restore needs a finalized upgrade: run `perkv upgrade finalize`")
 	}
 	// This check spares the verification of a large backup. claimCluster repeats it.
 	var resumed *marker
@@ -113,9 +113,6 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 	j.manifest = plan.base
 	return plan, j.advanceOracle(ctx, plan.targetTS)
 }
-
-// protectsRanges is false for a single backup, which also restores into a cluster whose upgrade is not finalized.
-func (j *restoreJob) protectsRanges() bool { return j.follows || j.catalog.isContinuous() }
 
 func (j *restoreJob) advanceOracle(ctx context.Context, minimumTS kv.Timestamp) error {
 	if err := j.callMeta(ctx, j.session, transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: minimumTS}); err != nil {
@@ -161,7 +158,7 @@ func (j *restoreJob) claimCluster(ctx context.Context, plan restorePlan) error {
 		if j.marker.stage == stageBase && (plan.base == nil || plan.base.Timestamp != j.marker.baseTS) {
 			return j.marker.newOtherBackupError()
 		}
-		if j.marker.run = run; j.marker.restoreTS == 0 && j.protectsRanges() {
+		if j.marker.run = run; j.marker.restoreTS == 0 {
 			j.marker.restoreTS = kv.Timestamp(transaction.GetTimestamp())
 		}
 		return writeMarker(transaction, &j.marker)
@@ -203,52 +200,21 @@ func (j *restoreJob) enterStage(ctx context.Context, stage string) error {
 }
 
 func (j *restoreJob) loadBase(ctx context.Context) error {
-	isProtected := j.marker.restoreTS != 0
-	if isProtected {
-		if err := j.setRangeState(ctx, j.session, j.marker.getRangeState()); err != nil {
-			return err
-		}
+	if err := j.setRangeState(ctx, j.session, j.marker.getRangeState()); err != nil {
+		return err
 	}
 	if err := j.loadFiles(ctx, j.rangeSize); err != nil {
 		return err
 	}
-	if err := j.compareCluster(ctx); err != nil || !isProtected {
+	if err := j.compareCluster(ctx); err != nil {
 		return err
 	}
 	return j.enterStage(ctx, stageLog)
 }
 
 func (j *restoreJob) finishRestore(ctx context.Context) error {
-	if j.marker.restoreTS == 0 {
-		return j.finishUnprotectedRestore(ctx)
-	}
 	if err := j.enterStage(ctx, stageFinishing); err != nil {
 		return err
 	}
 	return j.finishProtectedRestore(ctx, j.session, &j.marker)
-}
-
-// finishUnprotectedRestore discards the earlier history, in which rows are missing. It leaves that to a run that has taken over,
-// whose snapshots it would invalidate. Without a marker another run has finished, and the history since then belongs to
-// the applications.
-func (j *restoreJob) finishUnprotectedRestore(ctx context.Context) error {
-	var safePoint kv.Timestamp
-	if err := j.runTransaction(ctx, j.session, func(_ context.Context, transaction *client.Transaction, current *marker) error {
-		if safePoint = 0; current == nil {
-			return nil
-		}
-		safePoint = kv.Timestamp(transaction.GetTimestamp())
-		return j.checkOwner(current)
-	}); err != nil || safePoint == 0 {
-		return err
-	}
-	if err := j.raiseSafePoint(ctx, j.session, safePoint); err != nil {
-		return err
-	}
-	return j.runTransaction(ctx, j.session, func(_ context.Context, transaction *client.Transaction, current *marker) error {
-		if current == nil {
-			return nil
-		}
-		return cmp.Or(j.checkOwner(current), transaction.DeleteKey([]byte(MarkerKey)))
-	})
 }

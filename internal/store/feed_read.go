@@ -132,7 +132,9 @@ func (c *changeRead) confirmSpans(ctx context.Context, startIndex, endIndex int)
 			state.err = c.store.newRangeMismatchError(state.view, c.store.replicas.findByKey(descriptor.EndKey))
 			continue
 		}
-		if state.err = checkRecoveryWindows(c.request, state.view.descriptor); state.err != nil {
+		// An empty interval, with which a restore resolves its locks, reveals no row.
+		restoreErr := state.view.checkRestoreRead(c.request.AfterTs == c.request.UntilTs)
+		if state.err = cmp.Or(checkRecoveryWindows(c.request, state.view.descriptor), restoreErr); state.err != nil {
 			continue
 		}
 		state.confirmation = state.view.startConfirmation()

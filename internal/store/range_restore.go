@@ -73,9 +73,10 @@ func (v *rangeView) isLoadingRestore() bool {
 	return v.descriptor.Restore.GetPhase() == pb.RestorePhase_RESTORE_PHASE_LOADING
 }
 
-// checkRestoreRead rejects a read that could see a part of the restored rows. The error is transient.
-func (v *rangeView) checkRestoreRead(isRestore bool) error {
-	if isRestore || !v.isLoadingRestore() {
+// checkRestoreRead rejects a get, a scan or a read of changes that could see a part of the restored rows, unless isExempt is set.
+// The error is transient.
+func (v *rangeView) checkRestoreRead(isExempt bool) error {
+	if isExempt || !v.isLoadingRestore() {
 		return nil
 	}
 	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the cluster serves no reads until `perkv restore` has loaded its backup: see `perkv status`")

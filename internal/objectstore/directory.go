@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -94,7 +95,19 @@ func (s *directoryStore) GetObject(_ context.Context, name string, maxSize int64
 	if err != nil {
 		return nil, err
 	}
-	return readContent(file, s.getPath(name), information.Size(), maxSize, buffer)
+	content, err := readContent(file, s.getPath(name), information.Size(), maxSize, buffer)
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EISDIR) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return content, err
+}
+
+func (s *directoryStore) HasObject(_ context.Context, name string) (bool, error) {
+	_, err := s.fs.Stat(s.getPath(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, s.checkRoot()
+	}
+	return err == nil, err
 }
 
 // readContent reads the size bytes of the object at location.

@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // An encrypted object is encryptionMagic, the id of the key, and the output of AES-256-GCM with a random nonce. Its base name is the
@@ -27,6 +28,8 @@ type encryptedStore struct {
 	aead    cipher.AEAD
 	header  []byte
 	buffers sync.Pool // Of *[]byte, for ciphertexts.
+	// isKeyVerified is set once the key has decrypted an object. A different header is then corruption, and no sign of a wrong key.
+	isKeyVerified atomic.Bool
 }
 
 // WithEncryption returns a Store that encrypts the objects of store with a key that it derives from secret, the content of a key
@@ -73,6 +76,8 @@ func (s *encryptedStore) GetObject(ctx context.Context, name string, maxSize int
 	*pooled = content
 	ciphertext, hasHeader := bytes.CutPrefix(content, s.header)
 	switch location := FormatLocation(s, name); {
+	case !hasHeader && s.isKeyVerified.Load():
+		return nil, fmt.Errorf("%w: %s is not encrypted with the key of the other objects", ErrCorrupt, location)
 	case !IsEncrypted(content):
 		return nil, fmt.Errorf("%s is not encrypted: omit --encryption-key-file, unless the backup was made with it and has been altered", location)
 	case !hasHeader:
@@ -82,5 +87,6 @@ func (s *encryptedStore) GetObject(ctx context.Context, name string, maxSize int
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s fails its authentication", ErrCorrupt, FormatLocation(s, name))
 	}
+	s.isKeyVerified.Store(true)
 	return plaintext, nil
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -67,16 +68,19 @@ func NewS3(config S3Config) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("the S3 endpoint is %q: expected https://HOST[:PORT] or http://HOST[:PORT], without a bucket", endpointText)
 	}
-	provider := credentials.NewIAM("")
+	provider := credentials.New(&credentialProvider{usesRole: config.UsesRole})
 	if !config.UsesRole {
-		provider = credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-		if value, err := provider.GetWithContext(nil); err != nil || value.AccessKeyID == "" {
-			return nil, errors.New("no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or pass --s3-use-role")
+		if _, err := provider.GetWithContext(nil); err != nil {
+			return nil, err
 		}
+	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: provider, Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		MaxRetries: 1, // The callers retry.
+		Transport: validatingTransport{transport}, MaxRetries: 1, // The callers retry.
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the S3 endpoint is %q: %w", endpointText, err)
@@ -143,14 +147,31 @@ func (s *s3Store) GetObject(ctx context.Context, name string, maxSize int64, buf
 	return content, s.convertError("read", name, err)
 }
 
-func (s *s3Store) ListDirectory(ctx context.Context, directory, startAfter string) (names []string, err error) {
-	ctx, cancel := context.WithCancel(ctx)
+// HasObject reads one byte, because the response to a HEAD request has no error code that would prove an absence.
+func (s *s3Store) HasObject(ctx context.Context, name string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	timer := time.AfterFunc(requestTimeout, cancel)
-	defer timer.Stop()
+	var options minio.GetObjectOptions
+	_ = options.SetRange(0, 0) // The range is valid.
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
+	if err == nil {
+		_, _ = io.CopyN(io.Discard, body, 2) // The connection is reused only after the end of the body.
+		return true, body.Close()
+	}
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.NoSuchKey:
+		return false, nil
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable: // The object is empty.
+		return true, nil
+	}
+	return false, s.convertError("read", name, err)
+}
+
+func (s *s3Store) ListDirectory(ctx context.Context, directory, startAfter string) (names []string, err error) {
 	options := minio.ListObjectsOptions{Prefix: s.prefix + directory}
-	if startAfter != "" {
-		options.StartAfter = options.Prefix + startAfter
+	// SeaweedFS omits the subdirectory "NAME/" if start-after is NAME, so the server receives a shorter one.
+	if characters := []rune(startAfter); len(characters) > 1 {
+		options.StartAfter = options.Prefix + string(characters[:len(characters)-1])
 	}
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if object.Err != nil {
@@ -159,16 +180,13 @@ func (s *s3Store) ListDirectory(ctx context.Context, directory, startAfter strin
 		if name := strings.TrimPrefix(object.Key, options.Prefix); name > startAfter {
 			names = append(names, name)
 		}
-		timer.Reset(requestTimeout)
 	}
 	slices.Sort(names)
 	return names, s.convertError("list", directory, ctx.Err()) // The iterator ends silently with ctx.
 }
 
+// DeleteObject also sends the name of a directory, because SeaweedFS lists an empty one until it is deleted.
 func (s *s3Store) DeleteObject(ctx context.Context, name string) error {
-	if strings.HasSuffix(name, "/") {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return s.convertError("delete", name, s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
@@ -179,7 +197,9 @@ func (s *s3Store) AcquireLock(ctx context.Context) (releaseLock func(), err erro
 	options.SetMatchETagExcept("*")
 	if err := s.putObject(ctx, LockName, []byte(s.lockOwner), options); errors.Is(err, ErrLocked) {
 		// An earlier call may have lost its response.
-		if owner, readErr := s.GetObject(ctx, LockName, maxLockSize, nil); readErr != nil || string(owner) != s.lockOwner {
+		if owner, readErr := s.GetObject(ctx, LockName, maxLockSize, nil); errors.Is(readErr, ErrUnavailable) {
+			return nil, readErr
+		} else if readErr != nil || string(owner) != s.lockOwner {
 			return nil, err
 		}
 	} else if err != nil {

@@ -3,6 +3,7 @@
 // Invariants:
 //  1. An object is visible only once it is whole, and durable once PutObject has returned.
 //  2. A call that has failed may still take effect later.
+//  3. A listing may omit objects. The empty mount point of an unmounted file system looks like an empty store.
 package objectstore
 
 import (
@@ -20,7 +21,7 @@ var (
 	ErrLocked = errors.New("the lock object exists")
 	// ErrUnavailable reports a failure that a retry may cure.
 	ErrUnavailable = errors.New("storage unavailable")
-	// ErrCorrupt reports an object that is too large, or fails its authentication.
+	// ErrCorrupt reports an object that is too large, is unreadable on its disk, or fails its authentication.
 	ErrCorrupt = errors.New("corrupt object")
 )
 
@@ -28,12 +29,14 @@ var (
 type Store interface {
 	// GetLocation returns the path or the URL of the root.
 	GetLocation() string
-	// CreateRoot creates the root if it is an absent directory. No other call does, so an unmounted file system causes an error.
+	// CreateRoot creates the root if it is an absent directory. No other call does.
 	CreateRoot() error
 	// PutObject creates or replaces an object. It may overwrite content.
 	PutObject(ctx context.Context, name string, content []byte) error
 	// GetObject returns an object of at most maxSize bytes. It reuses the memory of buffer.
 	GetObject(ctx context.Context, name string, maxSize int64, buffer []byte) ([]byte, error)
+	// HasObject reports whether an object exists. Unlike a listing, it proves an absence.
+	HasObject(ctx context.Context, name string) (bool, error)
 	// ListDirectory returns the ascending names, relative to directory, of its objects and subdirectories that are above startAfter.
 	// It returns none for an absent directory below the root.
 	ListDirectory(ctx context.Context, directory, startAfter string) ([]string, error)

@@ -76,16 +76,28 @@ func checkContract(t *testing.T, store, other objectstore.Store) {
 	requireListing(t, other, "", "", "a/", "b.json")
 	requireListing(t, other, "a/", "2", "2/", "3/")
 	requireListing(t, other, "a/2/", "x.log", "y.log")
+	requireSuccess(t, store.PutObject(ctx, "a/3/2030-01-31T14/empty.log", nil))
+	requireListing(t, other, "a/3/", "2030-01-31T14", "2030-01-31T14/", "x.log")
+	if isPresent, err := other.HasObject(ctx, "a/3/2030-01-31T14/empty.log"); err != nil || !isPresent {
+		t.Fatalf("an empty object has is_present=%t, error %v: expected true", isPresent, err)
+	}
 	if content, err := other.GetObject(ctx, "b.json", 6, nil); err != nil || string(content) != "b.json" {
 		t.Fatalf("content=%q error=%v: expected the object's name", content, err)
 	}
 	if _, err := other.GetObject(ctx, "b.json", 5, nil); !errors.Is(err, objectstore.ErrCorrupt) {
 		t.Fatalf("error is %v: expected ErrCorrupt for an object beyond maxSize", err)
 	}
+	for name, expected := range map[string]bool{"b.json": true, "a/2/x.log": true, "a/2/z.log": false, "c/x.log": false} {
+		if isPresent, err := other.HasObject(ctx, name); err != nil || isPresent != expected {
+			t.Fatalf("%q has is_present=%t, error %v: expected %t", name, isPresent, err, expected)
+		}
+	}
 	for _, name := range []string{"a/1/x.log", "a/1/x.log", "a/1/", "a/1/"} {
 		requireSuccess(t, store.DeleteObject(ctx, name))
 	}
 	requireListing(t, other, "a/", "", "2/", "3/")
+	_ = store.DeleteObject(ctx, "a/2/") // It may fail, and must delete no object.
+	requireListing(t, other, "a/2/", "", "x.log", "y.log")
 	if _, err := other.GetObject(ctx, "a/1/x.log", 100, nil); !errors.Is(err, objectstore.ErrNotFound) {
 		t.Fatalf("error is %v: expected ErrNotFound", err)
 	}

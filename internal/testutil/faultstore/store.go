@@ -70,6 +70,15 @@ func (s *Store) GetObject(ctx context.Context, name string, maxSize int64, buffe
 	return content, err
 }
 
+// HasObject implements objectstore.Store.
+func (s *Store) HasObject(ctx context.Context, name string) (isPresent bool, err error) {
+	err = s.runCall(Call{Name: name, Run: func() (err error) {
+		isPresent, err = s.Store.HasObject(ctx, name)
+		return err
+	}})
+	return isPresent, err
+}
+
 // ListDirectory implements objectstore.Store.
 func (s *Store) ListDirectory(ctx context.Context, directory, startAfter string) (names []string, err error) {
 	err = s.runCall(Call{Name: directory, Run: func() (err error) {

@@ -87,7 +87,9 @@ func (c *Coordinator) tryOnePhaseCommit(ctx context.Context, state *commitState)
 		return 0, nil
 	}
 	call := state.newCall(local)
-	call.Request.(*pb.PrewriteRequest).IsLeaderTimed = true // Also for CommitForExternalCaller: no such lock is replicated without its commit.
+	request := call.Request.(*pb.PrewriteRequest)
+	// The locks of CommitForExternalCaller are leader-timed only here, where none is replicated without its commit.
+	request.IsExternal, request.IsLeaderTimed = !state.IsLeaderTimed, true
 	switch err := c.sendOnePhaseCommit(ctx, route, transport.MethodCommitOnePhase, call.Request, call.Response); {
 	case err == nil && call.Response.(*pb.PrewriteResponse).CommitTs > state.StartTS:
 	case err == nil || routing.MayHaveApplied(err):

@@ -88,6 +88,8 @@ func (r *Range) EvaluateOnePhaseCommits(effects *Effects, commits []OnePhaseComm
 			effects.Data, laterPrewrites = append(effects.Data, laterPrewrites[:commit.PrewriteSize]...), laterPrewrites[commit.PrewriteSize:]
 		}
 		writer := r.newCommitWriter(effects, commit.Request.StartTs, commit.CommitTS)
+		// The locks of a one-phase commit are always leader-timed, so Apply cannot identify an external coordinator by them.
+		writer.header.marksSecondaries = writer.header.marksSecondaries && !commit.Request.IsExternal
 		for _, mutation := range commit.Request.Mutations {
 			if mutation.Kind != pb.MutationKind_MUTATION_KIND_CHECK {
 				writer.addKey(mutation.Key)

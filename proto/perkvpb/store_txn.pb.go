@@ -632,6 +632,8 @@ type PrewriteRequest struct {
 	IsDryRun      bool `protobuf:"varint,11,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`                 // The leader only checks that it has the space and the capacity for the mutations.
 	IsLowPriority bool `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
 	IsRestore     bool `protobuf:"varint,310,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`               // As in ScanRequest.
+	// Only for MethodCommitOnePhase: the coordinator is external, and may request the status at any of the keys, so each keeps its outcome.
+	IsExternal    bool `protobuf:"varint,324,opt,name=is_external,json=isExternal,proto3" json:"is_external,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +755,13 @@ func (x *PrewriteRequest) GetIsLowPriority() bool {
 func (x *PrewriteRequest) GetIsRestore() bool {
 	if x != nil {
 		return x.IsRestore
+	}
+	return false
+}
+
+func (x *PrewriteRequest) GetIsExternal() bool {
+	if x != nil {
+		return x.IsExternal
 	}
 	return false
 }
@@ -1065,7 +1074,10 @@ type RollbackRequest struct {
 	Keys    [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The sender does not know whether the transaction has committed. The store decides it at the primary before it
 	// removes a secondary lock.
-	IsExternal    bool `protobuf:"varint,3,opt,name=is_external,json=isExternal,proto3" json:"is_external,omitempty"`
+	IsExternal bool `protobuf:"varint,3,opt,name=is_external,json=isExternal,proto3" json:"is_external,omitempty"`
+	// The key prefixes of the sequenced inserts whose response the sender has missed, so that it cannot name their rows. After keys, which
+	// include the counters, the leader rolls back the locks of start_ts under these prefixes in its range.
+	RowPrefixes   [][]byte `protobuf:"bytes,323,rep,name=row_prefixes,json=rowPrefixes,proto3" json:"row_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1131,13 @@ func (x *RollbackRequest) GetIsExternal() bool {
 		return x.IsExternal
 	}
 	return false
+}
+
+func (x *RollbackRequest) GetRowPrefixes() [][]byte {
+	if x != nil {
+		return x.RowPrefixes
+	}
+	return nil
 }
 
 // LockResolution applies an outcome that was learnt from the primary. Keys without the transaction's lock are skipped.
@@ -1720,7 +1739,7 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12%\n" +
 	"\x0erequire_absent\x18\x04 \x01(\bR\rrequireAbsent\x12\x1e\n" +
 	"\vhas_read_ts\x18\x05 \x01(\bR\thasReadTs\x12\x17\n" +
-	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xdc\x03\n" +
+	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xfe\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1738,7 +1757,9 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"is_dry_run\x18\v \x01(\bR\bisDryRun\x12'\n" +
 	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12\x1e\n" +
 	"\n" +
-	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore\"f\n" +
+	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore\x12 \n" +
+	"\vis_external\x18\xc4\x02 \x01(\bR\n" +
+	"isExternal\"f\n" +
 	"\x18ReserveLockMemoryRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\rR\bkeyCount\x12\x12\n" +
@@ -1759,12 +1780,13 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x04R\vminCommitTs\x12\x1f\n" +
 	"\vprimary_key\x18\x03 \x01(\fR\n" +
-	"primaryKey\"a\n" +
+	"primaryKey\"\x85\x01\n" +
 	"\x0fRollbackRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1f\n" +
 	"\vis_external\x18\x03 \x01(\bR\n" +
-	"isExternal\"\\\n" +
+	"isExternal\x12\"\n" +
+	"\frow_prefixes\x18\xc3\x02 \x03(\fR\vrowPrefixes\"\\\n" +
 	"\x0eLockResolution\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +

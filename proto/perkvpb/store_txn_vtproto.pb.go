@@ -208,6 +208,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.IsDryRun = m.IsDryRun
 	r.IsLowPriority = m.IsLowPriority
 	r.IsRestore = m.IsRestore
+	r.IsExternal = m.IsExternal
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -357,6 +358,15 @@ func (m *RollbackRequest) CloneVT() *RollbackRequest {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Keys = tmpContainer
+	}
+	if rhs := m.RowPrefixes; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RowPrefixes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -847,6 +857,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 	if this.IsRestore != that.IsRestore {
 		return false
 	}
+	if this.IsExternal != that.IsExternal {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1005,6 +1018,15 @@ func (this *RollbackRequest) EqualVT(that *RollbackRequest) bool {
 	}
 	if this.IsExternal != that.IsExternal {
 		return false
+	}
+	if len(this.RowPrefixes) != len(that.RowPrefixes) {
+		return false
+	}
+	for i, vx := range this.RowPrefixes {
+		vy := that.RowPrefixes[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1789,6 +1811,18 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExternal {
+		i--
+		if m.IsExternal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsRestore {
 		i--
 		if m.IsRestore {
@@ -2191,6 +2225,17 @@ func (m *RollbackRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RowPrefixes) > 0 {
+		for iNdEx := len(m.RowPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RowPrefixes[iNdEx])
+			copy(dAtA[i:], m.RowPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RowPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x14
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if m.IsExternal {
 		i--
@@ -2943,6 +2988,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	if m.IsRestore {
 		n += 3
 	}
+	if m.IsExternal {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3061,6 +3109,12 @@ func (m *RollbackRequest) SizeVT() (n int) {
 	}
 	if m.IsExternal {
 		n += 2
+	}
+	if len(m.RowPrefixes) > 0 {
+		for _, b := range m.RowPrefixes {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4762,6 +4816,26 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestore = bool(v != 0)
+		case 324:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExternal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExternal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5452,6 +5526,38 @@ func (m *RollbackRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExternal = bool(v != 0)
+		case 323:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowPrefixes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowPrefixes = append(m.RowPrefixes, make([]byte, postIndex-iNdEx))
+			copy(m.RowPrefixes[len(m.RowPrefixes)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8060,6 +8166,26 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRestore = bool(v != 0)
+		case 324:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExternal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExternal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8745,6 +8871,37 @@ func (m *RollbackRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsExternal = bool(v != 0)
+		case 323:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowPrefixes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowPrefixes = append(m.RowPrefixes, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,6 @@
 package tikv
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -18,7 +17,11 @@ func TestStatusCheckResolvesBelowTheGCSafePoint(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{Settings: &pb.ClusterSettings{GcRetentionMs: 1000}})
 	committed, abortedTS := f.beginTransaction("1", "a", "b"), f.getTimestamp()
-	f.requireSuccess(errors.Join(committed.Commit(f.ctx), f.beginTransaction("2", "a", "b").Commit(f.ctx)))
+	f.requireSuccess(committed.Commit(f.ctx))
+	onePhase := f.beginTransaction("2", "a", "b")
+	onePhase.SetEnable1PC(true)
+	f.requireSuccess(onePhase.Commit(f.ctx))
+	f.requireSuccess(f.beginTransaction("3", "a", "b").Commit(f.ctx))
 	for range 2 { // The passes of the first GC round run during the second.
 		ts := f.getTimestamp()
 		f.requireSuccess(retry.WaitUntil(f.ctx, func() error {
@@ -29,7 +32,8 @@ func TestStatusCheckResolvesBelowTheGCSafePoint(t *testing.T) {
 			return err
 		}))
 	}
-	for startTS, expectedTS := range map[uint64]uint64{committed.StartTS(): getCommitTS(committed), abortedTS: 0} {
+	commitTimestamps := map[uint64]uint64{committed.StartTS(): getCommitTS(committed), onePhase.StartTS(): getCommitTS(onePhase), abortedTS: 0}
+	for startTS, expectedTS := range commitTimestamps {
 		for _, key := range []string{"a", "b"} { // The caller may take the secondary key b for the primary.
 			resolver := txnlock.NewLockResolver(f.tikv) // A resolver caches the status by start_ts.
 			status, err := resolver.GetTxnStatus(startTS, 0, []byte(key))

@@ -121,22 +121,20 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 func (c *Coordinator) prewriteOperations(ctx context.Context, startTS kv.Timestamp, ranges []RangeOperations) (
 	lockedKeys [][]byte, isLocked bool, firstError error,
 ) {
-	var uncertainKeys [][]byte
 	isLocked = true
 	for index, err := range c.sendOperations(ctx, ranges, make([]error, 0, 4)) {
 		r := &ranges[index]
 		switch err = r.recordResult(err); {
 		case err == nil && r.Response.FailedOperation == nil:
-			lockedKeys = r.appendKeyCopies(lockedKeys)
+			lockedKeys = r.appendLockedKeys(lockedKeys)
 			continue
 		case err != nil && routing.MayHaveApplied(err):
-			uncertainKeys = r.appendKeyCopies(uncertainKeys)
+			c.rollBackInBackground(startTS, r.appendLockedKeys(nil), r.listRowPrefixes())
 		}
 		if isLocked = false; firstError == nil {
 			firstError = err
 		}
 	}
-	c.rollBackInBackground(startTS, uncertainKeys)
 	slices.SortFunc(lockedKeys, bytes.Compare)
 	return slices.CompactFunc(lockedKeys, bytes.Equal), isLocked, firstError
 }
@@ -180,16 +178,39 @@ func (r *RangeOperations) recordResult(err error) error {
 	return nil
 }
 
-// appendKeyCopies appends the key of each operation. Background work outlives the call, so it cannot use the caller's memory.
-func (r *RangeOperations) appendKeyCopies(keys [][]byte) [][]byte {
-	size := 0
-	for _, operation := range r.Request.Operations {
-		size += len(operation.Key)
+// appendLockedKeys appends the key of each operation and, if IsEvaluated, the row of each sequenced insert. r has no failed operation.
+// Background work outlives the call, so it cannot use the caller's memory.
+func (r *RangeOperations) appendLockedKeys(keys [][]byte) [][]byte {
+	size, keyCount := 0, len(r.Request.Operations)
+	for index, operation := range r.Request.Operations {
+		if size += len(operation.Key); r.hasRow(index) {
+			size, keyCount = size+len(operation.KeyPrefix)+len(r.Response.Values[index]), keyCount+1
+		}
 	}
-	buffer, keys := make([]byte, 0, size), slices.Grow(keys, len(r.Request.Operations))
-	for _, operation := range r.Request.Operations {
-		buffer = append(buffer, operation.Key...)
-		keys = append(keys, buffer[len(buffer)-len(operation.Key):])
+	buffer, keys := make([]byte, 0, size), slices.Grow(keys, keyCount)
+	appendKey := func(prefix, suffix []byte) {
+		buffer = append(append(buffer[len(buffer):], prefix...), suffix...)
+		keys = append(keys, buffer)
+	}
+	for index, operation := range r.Request.Operations {
+		if appendKey(operation.Key, nil); r.hasRow(index) {
+			appendKey(operation.KeyPrefix, r.Response.Values[index])
+		}
 	}
 	return keys
+}
+
+// hasRow reports whether Response has the sequence number of a row at the operation with index.
+func (r *RangeOperations) hasRow(index int) bool {
+	return r.IsEvaluated && r.Request.Operations[index].Kind == pb.OperationKind_OPERATION_KIND_INSERT_SEQUENCED
+}
+
+// listRowPrefixes returns a copy of the key prefix of each sequenced insert.
+func (r *RangeOperations) listRowPrefixes() (prefixes [][]byte) {
+	for _, operation := range r.Request.Operations {
+		if operation.Kind == pb.OperationKind_OPERATION_KIND_INSERT_SEQUENCED {
+			prefixes = append(prefixes, bytes.Clone(operation.KeyPrefix))
+		}
+	}
+	return prefixes
 }

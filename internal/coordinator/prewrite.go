@@ -98,14 +98,14 @@ func (c *Coordinator) rollBackPrewrites(state *prewriteState) {
 	for _, mutations := range locked {
 		c.ResolveLocksInBackground(state.StartTS, 0, appendLockedKeys(nil, mutations))
 	}
-	c.rollBackInBackground(state.StartTS, appendLockedKeys(nil, slices.Concat(state.uncertain...)))
+	c.rollBackInBackground(state.StartTS, appendLockedKeys(nil, slices.Concat(state.uncertain...)), nil)
 }
 
-// rollBackInBackground is RollbackKeys without the wait. It retains keys.
-func (c *Coordinator) rollBackInBackground(startTS kv.Timestamp, keys [][]byte) {
+// rollBackInBackground is rollBackKeysAndRows without the wait. It retains keys and rowPrefixes.
+func (c *Coordinator) rollBackInBackground(startTS kv.Timestamp, keys, rowPrefixes [][]byte) {
 	if len(keys) > 0 {
 		c.startGoroutine(func(ctx context.Context) {
-			_ = c.RollbackKeys(ctx, startTS, keys) // Invariant 4.
+			_ = c.rollBackKeysAndRows(ctx, startTS, keys, rowPrefixes) // Invariant 4.
 		})
 	}
 }
@@ -113,8 +113,13 @@ func (c *Coordinator) rollBackInBackground(startTS kv.Timestamp, keys [][]byte) 
 // RollbackKeys writes a rollback record for each key. Unless the transaction's commit was never sent, the caller rolls
 // back the primary first. A key that has committed yields CODE_ALREADY_COMMITTED.
 func (c *Coordinator) RollbackKeys(ctx context.Context, startTS kv.Timestamp, keys [][]byte) error {
+	return c.rollBackKeysAndRows(ctx, startTS, keys, nil)
+}
+
+// rollBackKeysAndRows is RollbackKeys with pb.RollbackRequest.RowPrefixes.
+func (c *Coordinator) rollBackKeysAndRows(ctx context.Context, startTS kv.Timestamp, keys, rowPrefixes [][]byte) error {
 	return c.sendKeys(ctx, keys, transport.MethodRollback, func(keys [][]byte) transport.Message {
-		return &pb.RollbackRequest{StartTs: startTS, Keys: keys}
+		return &pb.RollbackRequest{StartTs: startTS, Keys: keys, RowPrefixes: rowPrefixes}
 	})
 }
 

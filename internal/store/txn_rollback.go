@@ -5,12 +5,17 @@ import (
 	"context"
 	"errors"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func (s *store) serveRollback(ctx context.Context, request *pb.RollbackRequest, _ *pb.Empty) error {
+	if count := len(request.RowPrefixes); count > batch.MaxFastOperationCount || count > 0 && request.IsExternal {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "rollback has %d row_prefixes and is_external=%t: expected at most %d, and none with is_external",
+			count, request.IsExternal, batch.MaxFastOperationCount)
+	}
 	for {
 		var secondaryLocks []*mvcc.Lock
 		err := s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) error {
@@ -21,6 +26,9 @@ func (s *store) serveRollback(ctx context.Context, request *pb.RollbackRequest, 
 			}
 			return view.columns.EvaluateRollback(effects, request.Keys, request.StartTs)
 		})
+		if err == nil && len(request.RowPrefixes) > 0 {
+			err = s.rollBackRows(ctx, request)
+		}
 		if err == nil {
 			return s.checkSafePoint(request.StartTs) // Below it, success would not prove that the transaction never committed.
 		}
@@ -31,6 +39,22 @@ func (s *store) serveRollback(ctx context.Context, request *pb.RollbackRequest, 
 			return err
 		}
 	}
+}
+
+// rollBackRows removes the locks under request.RowPrefixes. The counters have their rollback records, so no further row can be locked.
+func (s *store) rollBackRows(ctx context.Context, request *pb.RollbackRequest) error {
+	view, err := s.findLeader(ctx, request.Keys...)
+	if err != nil {
+		return err
+	}
+	resolution := &pb.LockResolution{StartTs: request.StartTs}
+	for _, prefix := range request.RowPrefixes {
+		resolution.Keys = append(resolution.Keys, view.columns.ListLockedKeys(prefix, request.StartTs)...)
+	}
+	if len(resolution.Keys) == 0 {
+		return nil
+	}
+	return s.resolveLocks(ctx, &pb.ResolveLocksRequest{Resolutions: []*pb.LockResolution{resolution}})
 }
 
 // listSecondaryLocks returns the locks on keys of the transaction that started at startTS, except its primary lock.

@@ -54,11 +54,8 @@ func (o *Options) raisePromotionEpoch(ctx context.Context, session *admin.Sessio
 	return epoch + 1, o.callMeta(ctx, session, transport.MethodRecordLineage, &pb.Lineage{PromotionEpoch: epoch + 1, ReplacedClusterIds: replacedIDs})
 }
 
-// fenceSource makes source, which must be the cluster sourceID, reject every write. It returns a timestamp above its last commit.
-func (o *Options) fenceSource(ctx context.Context, source *admin.Session, sourceID, successorID uint64) (kv.Timestamp, error) {
-	if actualID := source.Meta.GetCluster().ClusterId; actualID != sourceID {
-		return 0, fmt.Errorf("--source-endpoints belongs to cluster %016x: expected the standby's source, cluster %016x", actualID, sourceID)
-	}
+// fenceSource makes source reject every write. It returns a timestamp above its last commit.
+func (o *Options) fenceSource(ctx context.Context, source *admin.Session, successorID uint64) (kv.Timestamp, error) {
 	err := o.callMeta(ctx, source, transport.MethodRecordLineage, &pb.Lineage{SuccessorClusterId: successorID})
 	if err == nil {
 		err = o.setRangeState(ctx, source, &pb.RestoreState{RestoreTs: math.MaxUint64, Phase: pb.RestorePhase_RESTORE_PHASE_REPLACED})
@@ -68,7 +65,7 @@ func (o *Options) fenceSource(ctx context.Context, source *admin.Session, source
 		fenceTS, err = o.fetchTimestamp(ctx, source)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("fence cluster %016x, or else isolate it and omit --source-endpoints: %w", sourceID, err)
+		return 0, fmt.Errorf("fence cluster %s, or else isolate it and omit --source-endpoints: %w", getClusterID(source), err)
 	}
 	return fenceTS, nil
 }

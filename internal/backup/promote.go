@@ -33,11 +33,12 @@ var (
 
 // Promotion describes a promoted standby.
 type Promotion struct {
-	SourceClusterID string       `json:"source_cluster_id"`
-	Timestamp       kv.Timestamp `json:"timestamp,string"` // The cluster has exactly the commits of its source up to it.
-	Epoch           uint32       `json:"promotion_epoch"`
-	IsSourceFenced  bool         `json:"is_source_fenced"` // This call has made the source reject every write.
-	HasEveryCommit  bool         `json:"has_every_commit"` // The fenced source has no commit after Timestamp.
+	SourceClusterID string `json:"source_cluster_id"`
+	// The cluster has exactly the commits of its source up to Timestamp. It is 0 if a recovery of meta has since lost it.
+	Timestamp      kv.Timestamp `json:"timestamp,string"`
+	Epoch          uint32       `json:"promotion_epoch"`
+	IsSourceFenced bool         `json:"is_source_fenced"` // This call has made the source reject every write.
+	HasEveryCommit bool         `json:"has_every_commit"` // The fenced source has no commit after Timestamp.
 }
 
 // PromotionOptions configures a promotion. It does not use Store.
@@ -50,64 +51,83 @@ type PromotionOptions struct {
 }
 
 // PromoteStandby makes a standby writable. A repeated call finishes an interrupted one, and returns the same timestamp.
+//
+// The fence of the source and the rise of the promotion epoch cannot be undone, so checkStandby precedes both.
 func PromoteStandby(ctx context.Context, session *admin.Session, options PromotionOptions) (promotion Promotion, err error) {
 	options.startJob()
 	current, err := options.loadMarker(ctx, session)
 	if err != nil {
 		return promotion, err
 	}
-	if promotion.SourceClusterID, err = options.findSource(ctx, session, current); err != nil {
-		return promotion, err
-	}
-	sourceID, err := kv.ParseClusterID(promotion.SourceClusterID)
+	sourceID, err := options.findSource(ctx, session, current)
 	if err != nil {
 		return promotion, err
 	}
-	var fenceTS kv.Timestamp
-	if promotion.IsSourceFenced = options.Source != nil; promotion.IsSourceFenced {
-		if fenceTS, err = options.fenceSource(ctx, options.Source, sourceID, session.Meta.GetCluster().ClusterId); err != nil {
+	promotion.SourceClusterID, promotion.IsSourceFenced = admin.FormatClusterID(sourceID), options.Source != nil
+	if options.Source != nil && options.Source.Meta.GetCluster().ClusterId != sourceID {
+		return promotion, fmt.Errorf("--source-endpoints belongs to cluster %s: expected the standby's source, cluster %s",
+			getClusterID(options.Source), promotion.SourceClusterID)
+	}
+	isStandby := current != nil && current.stage == stageStandby
+	if isStandby {
+		if err := options.checkStandby(ctx, session, current); err != nil {
 			return promotion, err
 		}
 	}
-	if current != nil && current.stage == stageStandby {
-		if err := options.catchUp(ctx, session, fenceTS); err != nil {
+	var fenceTS kv.Timestamp
+	if options.Source != nil {
+		if fenceTS, err = options.fenceSource(ctx, options.Source, session.Meta.GetCluster().ClusterId); err != nil {
+			return promotion, err
+		}
+	}
+	if isStandby {
+		if err := options.catchUp(ctx, session, fenceTS); err != nil && options.Source != nil {
+			return promotion, fmt.Errorf("the source is fenced: %w", err)
+		} else if err != nil {
 			return promotion, err
 		}
 	}
 	if promotion.Epoch, err = options.raisePromotionEpoch(ctx, session, sourceID); err != nil {
 		return promotion, err
 	}
-	if promotion.Timestamp, err = options.finishPromotion(ctx, session); err != nil || options.Source == nil {
+	if promotion.Timestamp, err = options.finishPromotion(ctx, session, promotion.SourceClusterID); err != nil {
 		return promotion, err
 	}
-	err = options.checkNoCommits(ctx, options.Source, promotion.Timestamp, fenceTS)
-	if promotion.HasEveryCommit = err == nil; err != nil {
-		options.reportEvent("this cluster may lack commits, which `perkv watch --after %d` lists on the source: %v", promotion.Timestamp, err)
-	}
+	promotion.HasEveryCommit = options.reportMissingCommits(ctx, session, promotion.Timestamp, fenceTS)
 	return promotion, ctx.Err()
 }
 
 // findSource returns the id of the source of a cluster that can be promoted, or has been. current is its marker, or nil.
-func (o *Options) findSource(ctx context.Context, session *admin.Session, current *marker) (string, error) {
+func (o *Options) findSource(ctx context.Context, session *admin.Session, current *marker) (uint64, error) {
 	switch {
-	case current == nil:
-		record, err := o.fetchFinishedRestore(ctx, session)
-		return record.GetSourceClusterId(), err
-	case current.stage != stageStandby && current.stage != stageFinishing:
-		return "", errNotStandbyYet
+	case current == nil || current.stage == stageFinishing:
+	case current.stage == stageStandby:
+		return kv.ParseClusterID(current.clusterID)
+	default:
+		return 0, errNotStandbyYet
 	}
-	return current.clusterID, nil
+	// Only the lineage distinguishes a promoted standby from a restored copy. Unlike the record of the restore, it survives a
+	// recovery of meta.
+	status, err := o.fetchStatus(ctx, session)
+	if err != nil {
+		return 0, err
+	}
+	replacedIDs := status.Lineage.GetReplacedClusterIds()
+	if len(replacedIDs) == 0 || current != nil && current.clusterID != admin.FormatClusterID(replacedIDs[len(replacedIDs)-1]) {
+		return 0, errNotStandby
+	}
+	return replacedIDs[len(replacedIDs)-1], nil
 }
 
-// catchUp waits for the applier, if o says so. fenceTS is 0, or above the last commit of o.Source. The oracle then passes it, so that
-// the promotion discards every cursor and snapshot from before the fence.
-func (o *PromotionOptions) catchUp(ctx context.Context, session *admin.Session, fenceTS kv.Timestamp) error {
+// catchUp waits for the applier, if o says so. sourceTS is 0, or a timestamp of o.Source up to which the standby must then have every
+// commit. The oracle passes it, so that the promotion discards every cursor and snapshot from before it.
+func (o *PromotionOptions) catchUp(ctx context.Context, session *admin.Session, sourceTS kv.Timestamp) error {
 	if o.WaitsForApplier {
-		if err := o.waitForApplier(ctx, session, fenceTS); err != nil {
+		if err := o.waitForApplier(ctx, session, sourceTS); err != nil {
 			return err
 		}
 	}
-	if fenceTS == 0 {
+	if sourceTS == 0 {
 		return nil
 	}
 	current, err := o.loadMarker(ctx, session)
@@ -115,16 +135,16 @@ func (o *PromotionOptions) catchUp(ctx context.Context, session *admin.Session, 
 		return err
 	}
 	if o.WaitsForApplier {
-		if err := o.checkNoCommits(ctx, o.Source, current.appliedTS, fenceTS); err != nil {
-			return fmt.Errorf("the source is fenced, and the standby has only reached %s: let `perkv backup --follow` and `perkv restore --follow` "+
+		if err := o.checkNoCommits(ctx, o.Source, current.appliedTS, sourceTS); err != nil {
+			return fmt.Errorf("the standby has only reached %s: let `perkv backup --follow` and `perkv restore --follow` "+
 				"run, or pass --no-wait to give up the rest: %w", FormatTimestamp(current.appliedTS), err)
 		}
 	}
-	return o.callMeta(ctx, session, transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: fenceTS})
+	return o.callMeta(ctx, session, transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: sourceTS})
 }
 
 // finishPromotion returns the timestamp of the source that the cluster has reached.
-func (o *Options) finishPromotion(ctx context.Context, session *admin.Session) (kv.Timestamp, error) {
+func (o *Options) finishPromotion(ctx context.Context, session *admin.Session, sourceClusterID string) (kv.Timestamp, error) {
 	var current *marker
 	// This transaction fixes the timestamp, and fences the applier.
 	err := o.runTransaction(ctx, session, func(_ context.Context, transaction *client.Transaction, m *marker) error {
@@ -140,7 +160,7 @@ func (o *Options) finishPromotion(ctx context.Context, session *admin.Session) (
 		return 0, err
 	}
 	if current == nil {
-		return o.confirmPromotion(ctx, session)
+		return o.confirmPromotion(ctx, session, sourceClusterID)
 	}
 	if err := o.finishProtectedRestore(ctx, session, current); err != nil {
 		return 0, fmt.Errorf("the promotion at %s is unfinished: %w", FormatTimestamp(current.appliedTS), err)
@@ -148,23 +168,19 @@ func (o *Options) finishPromotion(ctx context.Context, session *admin.Session) (
 	return current.appliedTS, nil
 }
 
-// confirmPromotion returns the timestamp of an earlier promotion. It also opens a range that a recovery has since returned to an
-// earlier state.
-func (o *Options) confirmPromotion(ctx context.Context, session *admin.Session) (kv.Timestamp, error) {
-	record, err := o.fetchFinishedRestore(ctx, session)
+// confirmPromotion returns the timestamp of the earlier promotion, or 0 if a recovery of meta has lost it. It also opens a range that
+// a recovery has since returned to an earlier state.
+func (o *Options) confirmPromotion(ctx context.Context, session *admin.Session, sourceClusterID string) (kv.Timestamp, error) {
+	status, err := o.fetchStatus(ctx, session)
 	if err != nil {
 		return 0, err
 	}
-	o.reportEvent("the cluster was already writable, after an earlier promotion or restore: if you expected a standby, check --endpoints")
-	return record.AppliedTs, o.setRangeState(ctx, session, record.State)
-}
-
-func (o *Options) fetchFinishedRestore(ctx context.Context, session *admin.Session) (*pb.RestoreRecord, error) {
-	status, err := o.fetchStatus(ctx, session)
-	if err == nil && status.Restore.GetState().GetPhase() != pb.RestorePhase_RESTORE_PHASE_FINISHED {
-		err = errNotStandby
+	o.reportEvent("the cluster was already writable, after an earlier promotion: if you expected a standby, check --endpoints")
+	record := status.Restore
+	if record.GetState().GetPhase() != pb.RestorePhase_RESTORE_PHASE_FINISHED || record.SourceClusterId != sourceClusterID {
+		return 0, nil
 	}
-	return status.Restore, err
+	return record.AppliedTs, o.setRangeState(ctx, session, record.State)
 }
 
 // waitForApplier returns once the applier has reached targetTS, or does not work. If targetTS is 0, it is the end of a listing that the

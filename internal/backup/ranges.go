@@ -78,7 +78,12 @@ func (o *Options) openRanges(ctx context.Context, session *admin.Session, m *mar
 // resolveLocks returns once no committed transaction has a lock left, so that none depends on an outcome which is then discarded.
 // The read of an empty interval does just that, in every range.
 func (o *Options) resolveLocks(ctx context.Context, session *admin.Session) error {
-	changeFeed, err := feed.NewFeed(session.Router, session.Meta, feed.Config{})
+	return o.readEmptyInterval(ctx, session, feed.Config{})
+}
+
+// readEmptyInterval returns once the leader of every range has served a feed with config at a new timestamp.
+func (o *Options) readEmptyInterval(ctx context.Context, session *admin.Session, config feed.Config) error {
+	changeFeed, err := feed.NewFeed(session.Router, session.Meta, config)
 	if err != nil {
 		return err
 	}

@@ -138,5 +138,5 @@ func (j *restoreJob) applyNewObjects(ctx context.Context) error {
 	if err := j.replayChain(ctx, chain, chain.endTS, nil); err != nil || !chain.hasGap() {
 		return err
 	}
-	return fmt.Errorf("%w: a standby cannot pass a gap: make a new cluster the standby", j.catalog.newGapError(chain))
+	return fmt.Errorf("%w: a standby cannot pass a gap: if it persists, make a new cluster the standby", j.catalog.newGapError(chain))
 }

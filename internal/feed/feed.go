@@ -45,6 +45,8 @@ type Config struct {
 	StartKey, EndKey      []byte // An empty EndKey is unbounded.
 	IncludesPreviousValue bool
 	ConsumerName          string // For the metrics of the stores.
+	// A recovery of the span after StartTS ends the feed with CODE_SNAPSHOT_TOO_OLD. 0 selects the time of the first read.
+	StartTS kv.Timestamp
 
 	// Watch sorts up to MemoryLimit bytes in memory, and up to SpillLimit bytes in a temporary file. Beyond both it reads a
 	// shorter interval. 0 selects a default, and a negative SpillLimit disables the file.

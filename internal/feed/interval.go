@@ -55,7 +55,7 @@ func (f *Feed) ReadInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, 
 		if err != nil {
 			return err
 		}
-		f.firstAfterTS, f.startTS = afterTS, startTS
+		f.firstAfterTS, f.startTS = afterTS, cmp.Or(f.config.StartTS, startTS)
 	}
 	read := &intervalRead{feed: f, afterTS: afterTS, untilTS: untilTS, addBlock: addBlock}
 	spans, backoff := []*pb.ChangeSpan{{StartKey: f.config.StartKey, EndKey: f.config.EndKey}}, routing.NewBackoff()

@@ -52,7 +52,8 @@ func groupByZone(records iter.Seq[*pb.NodeRecord]) map[string][]kv.NodeID {
 	nodeIDs := map[string][]kv.NodeID{}
 	for record := range records {
 		if record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE {
-			nodeIDs[record.Zone] = append(nodeIDs[record.Zone], record.NodeId)
+			zone := kv.NormalizeZone(record.Zone)
+			nodeIDs[zone] = append(nodeIDs[zone], record.NodeId)
 		}
 	}
 	return nodeIDs

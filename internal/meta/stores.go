@@ -235,7 +235,7 @@ func (l *leader) listStores(current state.State) []storeView {
 	var views []storeView
 	hasPredecessor := map[string]bool{} // By address: a replaced store with a lower id may return.
 	for record := range current.ListStores() {
-		store := placement.Store{NodeID: record.NodeId, Zone: record.Zone, IsReplaced: state.IsRetired(record)}
+		store := placement.Store{NodeID: record.NodeId, Zone: kv.NormalizeZone(record.Zone), IsReplaced: state.IsRetired(record)}
 		store.IsInMaintenance = current.IsInMaintenance(record.NodeId)
 		if !store.IsReplaced {
 			store.IsProvisional = hasPredecessor[record.Address]

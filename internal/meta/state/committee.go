@@ -18,7 +18,7 @@ func (s State) SelectCommittee(candidateIDs []kv.NodeID, isHealthy func(kv.NodeI
 	}
 	candidates, countByZone := make([]candidate, len(candidateIDs)), map[string]int{}
 	for index, nodeID := range candidateIDs {
-		candidates[index] = candidate{nodeID: nodeID, zone: s.GetNode(nodeID).GetZone()}
+		candidates[index] = candidate{nodeID: nodeID, zone: kv.NormalizeZone(s.GetNode(nodeID).GetZone())}
 		if !isHealthy(nodeID) {
 			candidates[index].isUnhealthy = 1
 		}

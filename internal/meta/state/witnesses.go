@@ -178,7 +178,7 @@ func (c Committee) getSpareAnswerCount() int {
 func (s State) CountLargestZone(nodeIDs []kv.NodeID) (largestCount int) {
 	countByZone := map[string]int{}
 	for _, nodeID := range nodeIDs {
-		zone := s.GetNode(nodeID).GetZone()
+		zone := kv.NormalizeZone(s.GetNode(nodeID).GetZone())
 		countByZone[zone]++
 		largestCount = max(largestCount, countByZone[zone])
 	}

@@ -45,19 +45,22 @@ func (c *completionCommand) Run() error {
 }
 
 type listCompletionsCommand struct {
-	Words []string `arg:"" optional:"" help:"The arguments before the cursor."`
+	Words []bytesArgument `arg:"" optional:"" help:"The arguments before the cursor."`
 }
 
 // Run prints each candidate for the next argument on one line, with its description after a tab.
 func (c *listCompletionsCommand) Run(parsed *kong.Context) error {
 	command := parsed.Model.Node
-	for _, word := range c.Words {
+	var words []string
+	for _, argument := range c.Words {
+		word := string(argument.data)
+		words = append(words, word)
 		index := slices.IndexFunc(command.Children, func(child *kong.Node) bool { return child.Name == word })
 		if index >= 0 {
 			command = command.Children[index]
 		}
 	}
-	for _, candidate := range listCandidates(command, c.Words) {
+	for _, candidate := range listCandidates(command, words) {
 		fmt.Println(candidate)
 	}
 	return nil

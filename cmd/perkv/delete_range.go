@@ -2,45 +2,20 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
-	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/coordinator"
 )
 
 type deleteRangeCommand struct {
-	Start     bytesArgument `arg:"" help:"First key, or the prefix with --prefix."`
-	End       bytesArgument `arg:"" optional:"" help:"Exclusive bound."`
-	Prefix    bool          `xor:"bound" env:"-" help:"Delete the keys that start with <start>."`
-	Unbounded bool          `xor:"bound" env:"-" help:"Delete every key from <start> on."`
-	escapeFlags
+	spanArguments
 	connectionFlags
 	outputFlags
 }
 
-// getBounds rejects an empty end or prefix, which an unset shell variable would produce.
-func (c *deleteRangeCommand) getBounds() (start, end []byte, err error) {
-	switch {
-	case (c.Prefix || c.Unbounded) && c.End.isSet:
-		return nil, nil, errors.New("<end> is set: expected none with --prefix or --unbounded")
-	case c.Prefix && len(c.Start.data) == 0:
-		return nil, nil, errors.New(`the prefix is empty: to delete every key, use "" --unbounded`)
-	case c.Prefix:
-		start, end = client.GetPrefixRange(c.Start.data)
-		return start, end, nil
-	case !c.Unbounded && len(c.End.data) == 0:
-		return nil, nil, errors.New("<end> is empty: expected an exclusive bound, --prefix or --unbounded")
-	}
-	return c.Start.data, c.End.data, nil
-}
-
 func (c *deleteRangeCommand) Run(ctx context.Context) error {
-	if err := c.unescapeArguments(&c.Start, &c.End); err != nil {
-		return err
-	}
 	start, end, err := c.getBounds()
 	if err != nil {
 		return err

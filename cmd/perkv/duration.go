@@ -23,7 +23,7 @@ var (
 // newDurationMapper returns the option that decodes every time.Duration flag with parseDuration.
 func newDurationMapper() kong.Option {
 	return kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
-		text, err := popName(ctx, "duration")
+		text, err := popName(ctx, "duration, such as 90s, 1h30m or 7d")
 		if err != nil {
 			return err
 		}
@@ -61,7 +61,7 @@ type positiveDuration time.Duration
 
 // Decode implements kong.MapperValue.
 func (d *positiveDuration) Decode(ctx *kong.DecodeContext) error {
-	text, err := popName(ctx, "duration")
+	text, err := popName(ctx, "duration, such as 90s, 1h30m or 7d")
 	if err != nil {
 		return err
 	}

@@ -43,9 +43,6 @@ func (f *connectionFlags) checkFlags() error {
 	if f.Timeout <= 0 {
 		return fmt.Errorf("--timeout is %s: expected a positive duration", f.Timeout)
 	}
-	if len(f.Endpoints) == 0 {
-		return errors.New("--endpoints is empty: expected the addresses of meta members")
-	}
 	return validateAddresses("--endpoints", f.Endpoints...)
 }
 
@@ -129,30 +126,20 @@ func validateAddresses(flagName string, addresses ...string) error {
 	return nil
 }
 
-// popText returns the next argument. kong's own string decoder would replace bytes that are not UTF-8.
-func popText(ctx *kong.DecodeContext, description string) (string, error) {
-	token, err := ctx.Scan.PopValue(description)
-	return token.String(), err
-}
-
-// popName is popText for a value that cannot be a flag. Keys and numbers may start with a hyphen, so kong allows that.
-func popName(ctx *kong.DecodeContext, description string) (string, error) {
-	text, err := popText(ctx, description)
-	if err == nil && strings.HasPrefix(text, "--") {
-		err = fmt.Errorf("got the flag %q: expected a value before it", text)
-	}
-	return text, err
-}
-
-// commaList is a flag such as "a, b". Spaces around an element and empty elements are ignored. The flag may be repeated.
+// commaList is a flag such as "a, b". Spaces around an element and empty elements are ignored, but one element is required. The flag may be
+// repeated.
 type commaList []string
 
 func (l *commaList) Decode(ctx *kong.DecodeContext) error {
 	text, err := popName(ctx, "list")
+	previousLength := len(*l)
 	for element := range strings.SplitSeq(text, ",") {
 		if element = strings.TrimSpace(element); element != "" {
 			*l = append(*l, element)
 		}
+	}
+	if err == nil && len(*l) == previousLength {
+		return fmt.Errorf("the list %q is empty: expected at least one element", text)
 	}
 	return err
 }
@@ -186,9 +173,9 @@ func (s *byteSize) Decode(ctx *kong.DecodeContext) error {
 	if err != nil {
 		return err
 	}
-	size, err := humanize.ParseBytes(text)
-	if err != nil || size > math.MaxInt64 {
-		return fmt.Errorf("got %q: expected a size such as 256MiB", text)
+	size, err := humanize.ParseBytes(strings.TrimSpace(text))
+	if err != nil || size > math.MaxInt64 || strings.Contains(text, ",") { // ParseBytes drops a comma, which may be a decimal separator.
+		return fmt.Errorf("got %q: expected a size without a comma, such as 256MiB or 1.5GiB", text)
 	}
 	*s = byteSize(size)
 	return nil
@@ -201,8 +188,8 @@ type bytesArgument struct {
 }
 
 func (a *bytesArgument) Decode(ctx *kong.DecodeContext) error {
-	text, err := popText(ctx, "bytes")
-	*a = bytesArgument{[]byte(text), true}
+	token, err := ctx.Scan.PopValue("bytes")
+	*a = bytesArgument{[]byte(token.String()), true}
 	return err
 }
 

@@ -87,13 +87,16 @@ func main() {
 	}
 }
 
-func runCommandLine(ctx context.Context, arguments []string) error {
-	parser, err := kong.New(&commandLine{},
+func newParser(ctx context.Context) (*kong.Kong, error) {
+	return kong.New(&commandLine{}, append(listMappers(),
 		kong.Name("perkv"), kong.Description("A distributed transactional key-value database."),
 		kong.DefaultEnvars("PERKV"), kong.WithHyphenPrefixedParameters(true),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 120}),
-		kong.NamedMapper("path", kong.MapperFunc(decodePath)), newDurationMapper(),
-		kong.Vars{"default_api": workload.DefaultAPI}, kong.BindFor(ctx))
+		kong.Vars{"default_api": workload.DefaultAPI}, kong.BindFor(ctx))...)
+}
+
+func runCommandLine(ctx context.Context, arguments []string) error {
+	parser, err := newParser(ctx)
 	if err != nil {
 		return err
 	}

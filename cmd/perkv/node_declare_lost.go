@@ -13,8 +13,8 @@ import (
 
 type nodeDeclareLostCommand struct {
 	Node       string `arg:"" optional:"" help:"Id or address of the node. Writes that only its disk still holds are lost."`
-	Zone       string `help:"Declare every down store of this zone lost."`
-	AllAwaited bool   `help:"Declare every down store and meta member lost for which another node waits."`
+	Zone       string `env:"-" help:"Declare every down store of this zone lost."`
+	AllAwaited bool   `env:"-" help:"Declare every down store and meta member lost for which another node waits."`
 	connectionFlags
 	outputFlags
 }
@@ -84,12 +84,14 @@ func (c *nodeDeclareLostCommand) declareNodesLost(ctx context.Context, session *
 // selectStores returns the down stores that the flags select, or an error that says why there is none.
 func (c *nodeDeclareLostCommand) selectStores(stores []admin.Node) (selected []admin.Node, err error) {
 	var zones []string
+	selectedZone := kv.NormalizeZone(c.Zone)
 	for _, store := range stores {
-		if store.Zone != "" && !slices.Contains(zones, store.Zone) {
-			zones = append(zones, store.Zone)
+		zone := kv.NormalizeZone(store.Zone)
+		if zone != "" && !slices.Contains(zones, zone) {
+			zones = append(zones, zone)
 		}
 		isDown := !store.IsLive && store.State != admin.StateUnreachable
-		if isDown && (c.AllAwaited && store.IsAwaited || !c.AllAwaited && store.Zone == c.Zone) {
+		if isDown && (c.AllAwaited && store.IsAwaited || !c.AllAwaited && zone != "" && zone == selectedZone) {
 			selected = append(selected, store)
 		}
 	}
@@ -100,7 +102,7 @@ func (c *nodeDeclareLostCommand) selectStores(stores []admin.Node) (selected []a
 		return nil, errors.New("no node waits for one that is down, so none was declared lost: see `perkv status`")
 	case len(zones) == 0:
 		return nil, fmt.Errorf("--zone is %q, but no store has a zone: name one node, or use --all-awaited", c.Zone)
-	case !slices.Contains(zones, c.Zone):
+	case !slices.Contains(zones, selectedZone):
 		return nil, fmt.Errorf("--zone is %q: expected one of %s", c.Zone, strings.Join(slices.Sorted(slices.Values(zones)), ", "))
 	}
 	return nil, fmt.Errorf("no store of the zone %q is down: stop its stores, and wait until `perkv status` lists them as down", c.Zone)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -27,10 +26,7 @@ func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
 }
 
 func expandPath(path string) (string, error) {
-	switch {
-	case path == "":
-		return "", errors.New(`got "": expected a path, such as "." for the working directory`)
-	case nonLocalPath.MatchString(path):
+	if nonLocalPath.MatchString(path) {
 		return "", fmt.Errorf("got %q: expected a path in a mounted file system: URLs, remote hosts and standard streams "+
 			"are not supported: use a local path and copy it, or prefix ./ if this is a local name", path)
 	}

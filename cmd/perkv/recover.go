@@ -42,7 +42,7 @@ func printStep(description string) { fmt.Fprintf(os.Stderr, "%s.\n", description
 
 type recoverPlanCommand struct {
 	LostStores commaList `required:"" placeholder:"ID" help:"Ids of the stores whose disks are lost for good."`
-	Output     string    `required:"" type:"path" placeholder:"FILE" help:"File for the plan."`
+	Output     string    `required:"" env:"-" type:"path" placeholder:"FILE" help:"File for the plan."`
 	connectionFlags
 	outputFlags
 }
@@ -127,7 +127,7 @@ func printPlannedRanges(writer io.Writer, ranges []recovery.PlannedRange, warnin
 }
 
 type recoverApplyCommand struct {
-	Input          string `required:"" type:"path" placeholder:"FILE" help:"Output of 'perkv recover plan'."`
+	Input          string `required:"" env:"-" type:"path" placeholder:"FILE" help:"Output of 'perkv recover plan'."`
 	AcceptDataLoss bool   `env:"-" help:"Confirm that the commits that only the lost stores have are given up."`
 	connectionFlags
 	outputFlags

@@ -32,28 +32,27 @@ type revertSummary struct {
 }
 
 type revertCommand struct {
-	Start        bytesArgument `arg:"" help:"First key."`
-	End          bytesArgument `arg:"" help:"Exclusive bound. Empty means unbounded."`
-	After        timestampFlag `required:"" placeholder:"TS" help:"Timestamp or time to return to. Later writes are undone."`
-	Until        timestampFlag `required:"" placeholder:"TS" help:"Timestamp or time of the last write to undo."`
+	spanArguments
+	After        timestampFlag `required:"" env:"-" placeholder:"TS" help:"Timestamp or time to return to. Later writes are undone."`
+	Until        timestampFlag `required:"" env:"-" placeholder:"TS" help:"Timestamp or time of the last write to undo."`
 	DryRun       bool          `help:"Write nothing, and list every key."`
 	RetryTimeout time.Duration `default:"2m" help:"Time without progress after which the command fails."`
-	escapeFlags
 	connectionFlags
 	outputFlags
 }
 
 func (c *revertCommand) Run(ctx context.Context) error {
-	if err := c.unescapeArguments(&c.Start, &c.End); err != nil {
+	start, end, err := c.getBounds()
+	if err != nil {
 		return err
 	}
 	if c.RetryTimeout <= 0 {
 		return fmt.Errorf("--retry-timeout is %s: expected a positive duration", c.RetryTimeout)
 	}
 	summary, output := revertSummary{IsDryRun: c.DryRun}, bufio.NewWriterSize(os.Stdout, 64<<10)
-	err := c.runSession(ctx, func(session *admin.Session) error {
+	err = c.runSession(ctx, func(session *admin.Session) error {
 		return revert.RevertWindow(ctx, session, revert.Options{
-			StartKey: c.Start.data, EndKey: c.End.data, AfterTS: c.After.value, UntilTS: c.Until.value,
+			StartKey: start, EndKey: end, AfterTS: c.After.value, UntilTS: c.Until.value,
 			IsDryRun: c.DryRun, RetryTimeout: c.RetryTimeout,
 			ReportOutcomes: func(outcomes []revert.Outcome) error {
 				for _, outcome := range outcomes {

@@ -60,8 +60,8 @@ type serverFlags struct {
 	DataDirectory  string        `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's data."`
 	Advertise      string        `placeholder:"ADDRESS" help:"Address that others connect to. Default: --listen."`
 	HTTPListen     string        `placeholder:"ADDRESS" help:"Of /metrics and meta's dashboard. Default: a free port."`
-	ClusterID      clusterIDFlag `placeholder:"ID" help:"Join only this existing cluster, as 'perkv status' prints it."`
-	Zone           string        `help:"Failure domain. Replicas are spread over zones."`
+	ClusterID      clusterIDFlag `allowempty:"" placeholder:"ID" help:"Join only this existing cluster, as 'perkv status' prints it."`
+	Zone           string        `allowempty:"" help:"Failure domain. Replicas are spread over zones."`
 	MemoryLimit    byteSize      `placeholder:"SIZE" help:"Default: half of the memory for a store, a quarter for meta."`
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Insecure       bool          `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`

@@ -90,7 +90,7 @@ func findSetting(name string) (int, error) {
 // parseSetting returns settings in which only the flag name has a value.
 func parseSetting(name, text string) (*pb.ClusterSettings, error) {
 	flags := &settingsFlags{}
-	parser, err := kong.New(flags, newDurationMapper())
+	parser, err := kong.New(flags, listMappers()...)
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ type snapshotHoldCommand struct {
 	Name    holdName      `arg:"" help:"Name of the hold."`
 	At      timestampFlag `placeholder:"TS" help:"Timestamp or time to hold, also a future one. Default: now."`
 	TTL     time.Duration `default:"24h" help:"Time after which the hold expires. For a future --at, it starts then."`
-	Replace bool          `help:"Move an existing hold of that name, whose snapshot may then be lost."`
+	Replace bool          `env:"-" help:"Move an existing hold of that name, whose snapshot may then be lost."`
 	connectionFlags
 	outputFlags
 }

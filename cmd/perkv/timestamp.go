@@ -19,8 +19,8 @@ var (
 	numericTimestampPattern = regexp.MustCompile(`^(\d+)( \(.*\))?$`)
 	// timePattern matches the date, the hours and minutes, the seconds and the zone of a time in uppercase.
 	timePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:(?:T| +)(\d\d?:\d\d)(:\d\d(?:[.,]\d+)?)?)? *(.*)$`)
-	// zonePattern matches the hours and minutes of an offset, or a name of UTC.
-	zonePattern = regexp.MustCompile(`^(?:Z|UTC|GMT|(?:UTC|GMT)?([+-]\d\d):?(\d\d)?(?: [A-Z]+)?)$`)
+	// zonePattern matches the hours and minutes of an offset that some zone has, or a name of UTC.
+	zonePattern = regexp.MustCompile(`^(?:Z|UTC|GMT|(?:UTC|GMT)?([+-]0\d|[+-]1[0-2]|\+1[34]):?(00|30|45)?(?: [A-Z]{3,})?)$`)
 )
 
 // timestampFlag is a timestamp, or the first timestamp of a time. Its zero value means "now".
@@ -60,7 +60,7 @@ func parseTimestamp(text string, currentTime time.Time) (client.Timestamp, error
 	}
 	if parts := timePattern.FindStringSubmatch(strings.ToUpper(text)); parts != nil {
 		zone := zonePattern.FindStringSubmatch(parts[4])
-		if zone == nil {
+		if zone == nil || zone[1] != "" && parts[2] == "" { // After a date, -09:30 is more likely a time of day than an offset.
 			return 0, fmt.Errorf("got %q, without a known time zone: expected a timestamp, or a time that ends with Z, UTC or an offset such as +01:00", text)
 		}
 		wallTime, err := time.Parse(time.RFC3339, fmt.Sprintf("%sT%05s%s%s:%s", parts[1], cmp.Or(parts[2], "00:00"), cmp.Or(parts[3], ":00"),

@@ -25,7 +25,10 @@ func TestTimesParseAsUsersTypeThem(t *testing.T) {
 	}
 	for text, fragment := range map[string]string{
 		"2030-01-31 09:30": "time zone", "2030-01-31": "time zone", "2030-01-31 09:30 CST": "time zone", "2030-02-31 09:30Z": "such as",
-		"yesterday": "such as", "": "such as", "1 month ago": "duration", "-1h ago": "sign", "99999999999999999999": "such as",
+		"2030-01-31-09:17": "time zone", "2030-01-31-09:30": "time zone", "2030-01-31-0930": "time zone", "2030-01-31-09": "time zone",
+		"2030-01-31+09:30": "time zone", "2030-01-31 - 09:30": "time zone", "2030-01-31 09:00-09:17": "time zone", "2030-01-31 09:30-15": "time zone",
+		"2030-01-31 09:30 +01:00 PM": "time zone",
+		"yesterday":                  "such as", "": "such as", "1 month ago": "duration", "-1h ago": "sign", "99999999999999999999": "such as",
 	} {
 		if _, err := parseTimestamp(text, currentTime); err == nil || !strings.Contains(err.Error(), fragment) {
 			t.Errorf("%q has the error %v: expected one with %q", text, err, fragment)

@@ -20,7 +20,8 @@ func TestClusterIDSelectsTheClusterOfEveryCommand(t *testing.T) {
 	s.requireFailure("belongs to another cluster", "tikv", "--listen", findFreeAddress(t), "--cluster-id", otherID)
 	s.requireFailure("16 hexadecimal digits", "status", "--cluster-id", cluster.ClusterID[1:])
 	s.requireFailure("existing cluster", "init", "--cluster-id", cluster.ClusterID)
-	s.requireOutput("1", "get", "a", "--cluster-id", "")
+	s.requireFailure("the value is empty", "put", "a", "2", "--cluster-id", "")
+	s.requireOutput("1", "get", "a")
 
 	gateway := &localcluster.Cluster{GatewayAddress: findFreeAddress(t)}
 	s.startCommand("gateway", "--listen", gateway.GatewayAddress, "--cluster-id", otherID)

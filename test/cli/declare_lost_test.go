@@ -58,8 +58,8 @@ func TestDeclareLostSelectsTheDownStoresOfAZone(t *testing.T) {
 	waitUntil(t, "the stores are up", func() bool {
 		return len(listStoreIDs("east", admin.StateUp)) == 2 && len(listStoreIDs("west", admin.StateUp)) == 1
 	})
-	s.requireFailure("expected one of east, west", "node", "declare-lost", "--zone", "East")
-	s.requireFailure("is down: stop its stores", "node", "declare-lost", "--zone", "east")
+	s.requireFailure("expected one of east, west", "node", "declare-lost", "--zone", "north")
+	s.requireFailure("is down: stop its stores", "node", "declare-lost", "--zone", "East")
 
 	eastIDs := listStoreIDs("east", admin.StateUp)
 	for _, store := range stores[:2] {

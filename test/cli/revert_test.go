@@ -12,7 +12,7 @@ func TestRevertUndoesAWindowAndListsLaterWrites(t *testing.T) {
 	s.runCommand("put", "b\n", "bad")
 	untilTS := s.runCommand("put", "c", "bad")
 	s.runCommand("put", "b\n", "later")
-	arguments := []string{"revert", "", "", "--after", afterTS, "--until", untilTS}
+	arguments := []string{"revert", "a", "d", "--after", afterTS, "--until", untilTS}
 	const keptCounts = " Left 1 that were written since, and 0 that already have their earlier value."
 
 	s.requireOutput("restored\ta\nwritten-since\tb\\x0a\ndeleted\tc\nDry run: would restore 1 keys and delete 1."+keptCounts, append(arguments, "--dry-run")...)
@@ -24,9 +24,9 @@ func TestRevertUndoesAWindowAndListsLaterWrites(t *testing.T) {
 {"is_dry_run":false,"restored_count":0,"deleted_count":0,"written_since_count":1,"already_restored_count":1}`,
 		"revert", `b\x0a`, "d", "--escaped", "--after", afterTS, "--until", untilTS, "--json")
 
-	s.requireFailure("expected after < until", "revert", "", "", "--after", untilTS, "--until", afterTS)
-	s.requireFailure("future", "revert", "", "", "--after", afterTS, "--until", "2200-01-01T00:00:00Z")
-	s.requireFailure("not a Unix time", "revert", "", "", "--after", "1700000000", "--until", untilTS)
+	s.requireFailure("expected after < until", "revert", "a", "d", "--after", untilTS, "--until", afterTS)
+	s.requireFailure("future", "revert", "a", "d", "--after", afterTS, "--until", "2200-01-01T00:00:00Z")
+	s.requireFailure("not a Unix time", "revert", "a", "d", "--after", "1700000000", "--until", untilTS)
 	s.requireFailure("expected start <= end", "revert", "b", "a", "--after", afterTS, "--until", untilTS)
-	s.requireFailure("--until", "revert", "", "", "--after", afterTS)
+	s.requireFailure("--until", "revert", "a", "d", "--after", afterTS)
 }

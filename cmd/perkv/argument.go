@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"reflect"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kong"
+)
+
+// listMappers returns the options that decode the flags and arguments of Go's own types.
+func listMappers() []kong.Option {
+	mappers := []kong.Option{
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)), newDurationMapper(), kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
+	}
+	for _, kind := range []reflect.Kind{reflect.Int, reflect.Int64, reflect.Uint32, reflect.Uint64} {
+		mappers = append(mappers, kong.KindMapper(kind, kong.MapperFunc(decodeInteger)))
+	}
+	return mappers
+}
+
+// popText returns the next argument, byte for byte. It rejects a blank one unless the field has the tag allowempty: an unset shell
+// variable produces it, and the default of the flag may select more, or check less, than the caller has meant.
+func popText(ctx *kong.DecodeContext, description string) (string, error) {
+	token, err := ctx.Scan.PopValue(description)
+	if err == nil && strings.TrimSpace(token.String()) == "" && !ctx.Value.Tag.Has("allowempty") {
+		err = fmt.Errorf("the value is empty: expected a %s", description)
+	}
+	return token.String(), err
+}
+
+// popName is popText for a value that cannot be a flag. Keys and numbers may start with a hyphen, so kong allows that.
+func popName(ctx *kong.DecodeContext, description string) (string, error) {
+	text, err := popText(ctx, description)
+	if err == nil && strings.HasPrefix(text, "--") {
+		err = fmt.Errorf("got the flag %q: expected a value before it", text)
+	}
+	return text, err
+}
+
+// decodeString ignores surrounding whitespace, and replaces the bytes that are not UTF-8.
+func decodeString(ctx *kong.DecodeContext, target reflect.Value) error {
+	text, err := popName(ctx, "value")
+	target.SetString(strings.ToValidUTF8(strings.TrimSpace(text), "\uFFFD"))
+	return err
+}
+
+// decodeInteger reads a decimal number. kong's own decoder would read 010 as 8.
+func decodeInteger(ctx *kong.DecodeContext, target reflect.Value) error {
+	text, err := popName(ctx, "number")
+	if err != nil {
+		return err
+	}
+	digits := strings.ReplaceAll(strings.TrimSpace(text), "_", "")
+	if target.CanInt() {
+		var number int64
+		number, err = strconv.ParseInt(digits, 10, target.Type().Bits())
+		target.SetInt(number)
+	} else {
+		var number uint64
+		number, err = strconv.ParseUint(digits, 10, target.Type().Bits())
+		target.SetUint(number)
+	}
+	if err != nil {
+		return fmt.Errorf("got %q: expected a decimal number of type %s", text, target.Kind())
+	}
+	return nil
+}

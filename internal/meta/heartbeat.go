@@ -60,6 +60,7 @@ func (l *leader) receiveHeartbeat(
 	}
 
 	response.DirectoryTerm, response.DownNodeIds = l.term, current.ListDownStoreIDs()
+	response.IsRecoveryUnfinished = current.RangeRecovery.GetUnreportedBounds() != nil
 	response.RemovalCheck = l.removalCheck.recordHeartbeat(request)
 	response.Cluster = &pb.GetClusterResponse{}
 	l.describeCluster(response.Cluster)
@@ -85,7 +86,7 @@ func (l *leader) addWitnessedState(witnessed state.State, request *pb.StoreHeart
 	})
 	// No range includes a removed id, but its outdated data may be all that is left of an unavailable range.
 	if len(response.ReleasedNodeIds) > 0 {
-		if summary := l.getSummary(); !summary.IsComplete || summary.UnavailableCount > 0 {
+		if summary := l.getSummary(); !summary.IsComplete || summary.UnavailableCount > 0 || response.IsRecoveryUnfinished {
 			response.ReleasedNodeIds = nil
 		}
 	}

@@ -98,6 +98,9 @@ func (g *Group) recordLeaderCommit(m *message) {
 
 // hasCaughtUp reports whether the replica has applied its catchUpTarget, or is not known to be a voter.
 func (g *Group) hasCaughtUp() bool {
+	if g.isRetained {
+		return true
+	}
 	if g.catchUpTarget.index == 0 || g.stateMachine == nil && g.leaderID == 0 {
 		return g.voters.selfMask == 0 || g.isServing()
 	}

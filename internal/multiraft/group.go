@@ -50,7 +50,8 @@ type Group struct {
 	isDirty, isAwake bool
 	isRemoved        bool
 	isRemovalPending bool // See removeAfterApply.
-	isExcluded       bool // The replica committed its own removal as leader, and applies nothing more.
+	isExcluded       bool // The replica has reached its own removal in the log, and applies nothing more.
+	isRetained       bool // The replica waits for CompleteRemoval.
 	needsReply       bool // A message other than a commit notice was stepped since the last Ready.
 
 	// The state of the last Ready.

@@ -55,6 +55,9 @@ type Config struct {
 	// AdmitSnapshot, if not nil, returns an error unless the disk has space for sink, a result of ReceiveSnapshot. isRequired
 	// means that the group has no quorum without this node.
 	AdmitSnapshot func(sink SnapshotSink, isRequired bool) error
+	// RequestRemoval, if not nil, receives each initialized replica that a committed membership excludes, possibly many times. The
+	// replica keeps its log and its data until Group.CompleteRemoval. It must not block.
+	RequestRemoval func(StateMachine)
 	// DecodeSplit returns nil unless command creates groups. It is nil if no command does, and must not block.
 	DecodeSplit func(command []byte) Split
 	// UpdateFences, if not nil, reads or replaces this node's FenceRecord, which must be stored on other nodes. Without

@@ -109,11 +109,12 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) bool {
 	return true
 }
 
-// applyOwnRemoval destroys a follower. A leader keeps voting until another replica reports the removal, because the
+// applyOwnRemoval requests the removal of a follower. A leader keeps voting until another replica reports the removal, because the
 // others need the old quorum until they learn that the change is committed.
 func (g *Group) applyOwnRemoval(entry *raftpb.Entry, change *raftpb.ConfChangeV2) {
 	if !g.isLeader() {
-		g.removeReplica()
+		g.isExcluded = true
+		g.requestRemoval()
 		return
 	}
 	for _, f := range g.leader.followers {

@@ -120,7 +120,7 @@ func (l *loop) findReplica(groupID uint64, replicaID kv.ReplicaID, mayCreate boo
 	return g
 }
 
-// RemoveIfExcluded destroys the replica if membership, a committed one, is newer than its own and excludes it.
+// RemoveIfExcluded requests the removal of the replica if membership, a committed one, is newer than its own and excludes it.
 func (g *Group) RemoveIfExcluded(membership *pb.Membership) {
 	if isRemovedFrom(membership, g.replicaID) {
 		g.loop.postTask(g.removeAfterApply)
@@ -132,19 +132,45 @@ func (g *Group) hasUnappliedCommits() bool {
 	return g.stateMachine != nil && !g.isExcluded && g.appliedIndex < g.commit
 }
 
-// removeAfterApply is removeReplica for a replica that another node reports as removed. Its committed entries are applied
+// removeAfterApply is requestRemoval for a replica that another node reports as removed. Its committed entries are applied
 // first: one may create a group, whose quorum counts on this node to hold the data. During recovery, an uninitialized
 // replica may be such a group, with such entries of its own; it stays, and its next query repeats the report.
 func (g *Group) removeAfterApply() {
+	if g.prepareRemoval() {
+		g.requestRemoval()
+	}
+}
+
+// prepareRemoval reports whether the log has no further use. Otherwise a later turn or report repeats removeAfterApply.
+func (g *Group) prepareRemoval() bool {
 	if g.isRemoved || g.stateMachine == nil && g.recovered != (recoveredLog{}) && !g.host.isRecovered.Load() {
-		return
+		return false
 	}
 	if g.stateMachine != nil {
 		g.handleReady() // The messages of this turn may have changed the log.
 	}
-	if g.isRemovalPending = g.hasUnappliedCommits() || g.checkSplitsResolved(nil) != nil; !g.isRemovalPending {
+	g.isRemovalPending = g.hasUnappliedCommits() || g.checkSplitsResolved(nil) != nil
+	return !g.isRemovalPending
+}
+
+// requestRemoval removes an excluded replica, unless the application decides when its data is no longer needed.
+func (g *Group) requestRemoval() {
+	if g.stateMachine == nil || g.host.config.RequestRemoval == nil {
 		g.removeReplica()
+		return
 	}
+	g.isRetained = true
+	g.host.config.RequestRemoval(g.stateMachine)
+}
+
+// CompleteRemoval destroys a replica that Config.RequestRemoval has received. If the replica has entries to apply first, it repeats that
+// request afterwards.
+func (g *Group) CompleteRemoval() {
+	g.loop.postTask(func() {
+		if g.isRetained && g.prepareRemoval() {
+			g.removeReplica()
+		}
+	})
 }
 
 // awaitRecovery sets isRecovered once every replica has applied the recovered entries that it knows to be committed.

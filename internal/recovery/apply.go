@@ -160,7 +160,14 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan, firstRangeID kv.
 	}
 	requests := map[kv.NodeID]*pb.RebuildRangesRequest{}
 	for _, store := range stores {
-		requests[store.NodeId] = &pb.RebuildRangesRequest{NodeId: store.NodeId, Epoch: plan.Epoch, RetiredRangeIds: plan.RetiredRangeIDs}
+		requests[store.NodeId] = &pb.RebuildRangesRequest{
+			NodeId: store.NodeId, Epoch: plan.Epoch, RetiredRangeIds: plan.RetiredRangeIDs, ExcludedReplicaIds: map[kv.RangeID]kv.ReplicaID{},
+		}
+	}
+	for _, excluded := range plan.ExcludedReplicas {
+		if request := requests[kv.GetNodeID(excluded.ReplicaID)]; request != nil {
+			request.ExcludedReplicaIds[excluded.RangeID] = excluded.ReplicaID
+		}
 	}
 	for index, planned := range plan.Ranges {
 		rebuilt := &pb.RebuiltRange{Range: planned.getDescriptor()}

@@ -31,10 +31,18 @@ type Plan struct {
 	LostStoreIDs    []kv.NodeID    `json:"lost_store_ids"`
 	RetiredRangeIDs []kv.RangeID   `json:"retired_range_ids"` // Ascending. Every replica of these ranges is deleted.
 	Ranges          []PlannedRange `json:"ranges"`            // In key order.
+	// ExcludedReplicas belong to live ranges, and supply keys that those ranges no longer hold.
+	ExcludedReplicas []Replica `json:"excluded_replicas,omitempty"`
 	// Unfinished is not nil if the previous recovery has not finished. It may have rebuilt spans that Ranges lacks.
 	Unfinished *Bounds  `json:"unfinished_recovery"`
 	Warnings   []string `json:"warnings"`
 	Digest     uint64   `json:"digest,string"` // Of the other fields.
+}
+
+// Replica identifies one replica of a range.
+type Replica struct {
+	RangeID   kv.RangeID   `json:"range_id"`
+	ReplicaID kv.ReplicaID `json:"replica_id,string"`
 }
 
 // Bounds are the lowest CompleteTS and the lowest LastCommitTS of some PlannedRanges.

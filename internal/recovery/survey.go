@@ -184,12 +184,19 @@ func (r *Ranges) inspectSurvivors(ctx context.Context, stores []*pb.NodeStatus, 
 }
 
 func (r *Ranges) fillPlan(ctx context.Context, plan *Plan, stores []*pb.InspectStoreResponse) (err error) {
-	surviving := newSurvivors(stores)
-	if plan.Ranges, err = surviving.selectRanges(); err != nil {
+	var directory []*pb.RangeStatus
+	if err := r.visitDirectory(ctx, func(entry *pb.RangeStatus) error {
+		directory = append(directory, entry)
+		return nil
+	}); err != nil {
+		return err
+	}
+	surviving := newSurvivors(stores, directory)
+	if plan.Ranges, plan.ExcludedReplicas, err = surviving.selectRanges(); err != nil {
 		return err
 	}
 	plan.RetiredRangeIDs, plan.Warnings = surviving.listRetiredRanges(), listWarnings(plan, stores)
-	return r.visitDirectory(ctx, func(entry *pb.RangeStatus) error {
+	for _, entry := range directory {
 		descriptor := entry.Route.Range
 		index, _ := slices.BinarySearchFunc(plan.Ranges, descriptor.StartKey, func(planned PlannedRange, key []byte) int {
 			return compareFlags(kv.IsBeforeEnd(key, planned.EndKey), true)
@@ -203,8 +210,8 @@ func (r *Ranges) fillPlan(ctx context.Context, plan *Plan, stores []*pb.InspectS
 		if isPlanned && plan.Ranges[index].IsEmpty && plan.Ranges[index].SourceRangeID == 0 {
 			plan.Ranges[index].SourceRangeID = descriptor.RangeId
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // listWarnings names an unfinished recovery, and the copies that the plan does not use and that the stores delete once every range is available.

@@ -18,9 +18,10 @@ import (
 // candidate is one replica of a surviving store.
 type candidate struct {
 	*pb.ReplicaSummary
-	storeID kv.NodeID
-	parent  *candidate // Not nil if a split in the log of parent has yet to create the replica.
-	group   *group
+	storeID   kv.NodeID
+	replicaID kv.ReplicaID
+	parent    *candidate // Not nil if a split in the log of parent has yet to create the replica.
+	group     *group
 }
 
 // group holds the replicas of one range id.
@@ -29,6 +30,7 @@ type group struct {
 	candidates []*candidate
 	lastEntry  *pb.EntryId         // Of the most recent log.
 	committed  *pb.RangeDescriptor // The newest descriptor of the candidates.
+	membership *pb.Membership      // The newest one of the candidates and of meta's directory.
 	isLive     bool                // A majority of its voters survives.
 }
 
@@ -44,7 +46,7 @@ type survivors struct {
 	groups map[kv.RangeID]*group
 }
 
-func newSurvivors(stores []*pb.InspectStoreResponse) *survivors {
+func newSurvivors(stores []*pb.InspectStoreResponse, directory []*pb.RangeStatus) *survivors {
 	s := &survivors{stores: stores, logs: map[kv.NodeID]map[kv.RangeID]*pb.LogSummary{}, groups: map[kv.RangeID]*group{}}
 	for _, store := range stores {
 		storeID, candidates := store.Store.NodeId, map[kv.RangeID]*candidate{}
@@ -55,8 +57,13 @@ func newSurvivors(stores []*pb.InspectStoreResponse) *survivors {
 		for _, replica := range store.Replicas {
 			rangeID := replica.Range.RangeId
 			s.groups[rangeID] = cmp.Or(s.groups[rangeID], &group{rangeID: rangeID})
-			candidates[rangeID] = &candidate{replica, storeID, candidates[replica.ParentRangeId], s.groups[rangeID]}
+			candidates[rangeID] = &candidate{replica, storeID, replica.ReplicaId, candidates[replica.ParentRangeId], s.groups[rangeID]}
 			s.groups[rangeID].addCandidate(candidates[rangeID])
+		}
+	}
+	for _, entry := range directory { // Excluded replicas may be all that is left of a range, and a majority of a former membership.
+		if g := s.groups[entry.Route.Range.RangeId]; g != nil {
+			g.addMembership(entry.Route.Range.Membership)
 		}
 	}
 	for _, g := range s.groups {
@@ -70,6 +77,13 @@ func (g *group) addCandidate(c *candidate) {
 	if cmp.Or(cmp.Compare(c.Range.Version, g.committed.GetVersion()),
 		cmp.Compare(c.Range.Membership.Version, g.committed.GetMembership().GetVersion())) > 0 {
 		g.committed = c.Range
+	}
+	g.addMembership(c.Range.Membership)
+}
+
+func (g *group) addMembership(membership *pb.Membership) {
+	if g.membership == nil || membership.Version > g.membership.Version {
+		g.membership = membership
 	}
 }
 
@@ -102,13 +116,23 @@ func (s *survivors) hasMajority(g *group) bool {
 		}
 		return voteCount > len(voters)/2
 	}
-	membership := g.committed.Membership
-	return isMajority(membership.Voters) && (len(membership.OutgoingVoters) == 0 || isMajority(membership.OutgoingVoters))
+	return isMajority(g.membership.Voters) && (len(g.membership.OutgoingVoters) == 0 || isMajority(g.membership.OutgoingVoters))
 }
 
-// isUsable reports whether the recovery can apply every log that leads to the data of c.
+// isUsable reports whether the recovery can apply every log that leads to the data of c. It must not end a member of a live range.
 func (c *candidate) isUsable() bool {
-	return !c.group.isLive && (c.parent == nil || c.parent.isUsable())
+	isMember := kv.FindReplica(c.group.membership, c.storeID) == c.replicaID
+	return (!c.group.isLive || !isMember) && (c.parent == nil || c.parent.isUsable())
+}
+
+// appendExcluded appends c and its ancestors to excluded, as far as they belong to live ranges and are new to it. c is usable.
+func (c *candidate) appendExcluded(excluded []Replica) []Replica {
+	for ; c != nil; c = c.parent {
+		if replica := (Replica{c.group.rangeID, c.replicaID}); c.group.isLive && !slices.Contains(excluded, replica) {
+			excluded = append(excluded, replica)
+		}
+	}
+	return excluded
 }
 
 // listClaims returns the claims in the order in which they are served. Each replica claims the newest span of its range, for which the
@@ -134,9 +158,9 @@ func compareClaims(a, b claim) int {
 	return compareLogs(a.source, b.source)
 }
 
-// selectRanges returns the ranges that tile the key space together with the live ones. It fails with CODE_UNAVAILABLE while the best
-// source of a span depends on a live range, which is about to split or to remove that replica.
-func (s *survivors) selectRanges() (ranges []PlannedRange, err error) {
+// selectRanges returns the ranges that tile the key space together with the live ones, and the Plan.ExcludedReplicas. It fails with
+// CODE_UNAVAILABLE while the best source of a span depends on a member of a live range, which is about to apply a split.
+func (s *survivors) selectRanges() (ranges []PlannedRange, excluded []Replica, err error) {
 	claims := s.listClaims()
 	boundaries := [][]byte{nil}
 	for _, c := range claims {
@@ -164,16 +188,17 @@ func (s *survivors) selectRanges() (ranges []PlannedRange, err error) {
 		case owner == nil:
 			planned.IsEmpty, planned.StoreID = true, s.selectEmptyRangeStore()
 		case !owner.source.isUsable():
-			return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "the best copy of %s is on store %d, in a replica that a live range has yet to "+
-				"split or to remove: if this lasts, restart that store", planned.FormatSpan(), owner.source.storeID)
+			return nil, nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "the best copy of %s is on store %d, in a replica that a live range has yet to "+
+				"split: if this lasts, restart that store", planned.FormatSpan(), owner.source.storeID)
 		default:
 			source := owner.source
+			excluded = source.appendExcluded(excluded)
 			planned.StoreID, planned.SourceRangeID, planned.CompleteTS = source.storeID, source.group.rangeID, source.CompleteTs
 			planned.LastTerm, planned.LastIndex, planned.LastCommitTS = source.LastEntry.GetTerm(), source.LastEntry.GetIndex(), source.LastCommitTs
 		}
 		ranges = append(ranges, planned)
 	}
-	return ranges, nil
+	return ranges, excluded, nil
 }
 
 // selectEmptyRangeStore prefers a store without corrupt replicas, whose records would remain in the span.

@@ -19,6 +19,11 @@ func newReplica(rangeID kv.RangeID, span string, version uint64, membership *pb.
 	return &pb.ReplicaSummary{Range: descriptor, LastEntry: &pb.EntryId{Term: term, Index: index}}
 }
 
+// newLaterMembership returns a successor of liveVoters that has only voter.
+func newLaterMembership(voter kv.ReplicaID) *pb.Membership {
+	return &pb.Membership{Voters: []kv.ReplicaID{voter}, Version: liveVoters.Version + 1, NextReplicaNumber: liveVoters.NextReplicaNumber}
+}
+
 // newUnappliedSplit returns the halves into which the log of range 1 splits it at "m".
 func newUnappliedSplit(membership *pb.Membership, term, index uint64) []*pb.ReplicaSummary {
 	child := newReplica(2, "m-", 2, deadVoters, 6, 15)
@@ -31,6 +36,7 @@ func TestSelectedRangesTileTheKeysOfNoLiveRange(t *testing.T) {
 	for name, test := range map[string]struct {
 		first, second replicas
 		secondLogs    []*pb.LogSummary
+		directory     []*pb.RangeStatus
 		expected      string // Each range as span:source@store, and then the retired ids.
 	}{
 		"the later term wins over the longer log": {
@@ -64,18 +70,37 @@ func TestSelectedRangesTileTheKeysOfNoLiveRange(t *testing.T) {
 			first: replicas{newReplica(1, "-", 1, liveVoters, 6, 20)}, secondLogs: []*pb.LogSummary{{RangeId: 1, Tombstone: liveVoters.Voters[1]}},
 			expected: "-:1@1 [1]",
 		},
+		"the last copy is in an excluded replica of a live range": {
+			first:    replicas{newReplica(1, "-", 1, liveVoters, 6, 20)},
+			second:   replicas{newReplica(1, "-m", 2, newLaterMembership(liveVoters.Voters[1]), 6, 30)},
+			expected: "m-:1@1 excluded=1@1 []",
+		},
+		"excluded replicas are a majority of a former membership": {
+			first: replicas{newReplica(1, "-", 1, liveVoters, 6, 20)}, second: replicas{newReplica(1, "-", 1, liveVoters, 6, 30)},
+			directory: []*pb.RangeStatus{{Route: &pb.RangeRoute{Range: newReplica(1, "-", 1, newLaterMembership(liveVoters.Voters[2]), 0, 0).Range}}},
+			expected:  "-:1@2 [1]",
+		},
 		"the last copy is in a live range that has yet to split": {
 			first: replicas{newReplica(1, "-", 1, liveVoters, 6, 20)}, second: replicas{newReplica(1, "-m", 2, liveVoters, 6, 30)},
 			expected: "CODE_UNAVAILABLE",
 		},
 	} {
-		surviving := newSurvivors([]*pb.InspectStoreResponse{
+		stores := []*pb.InspectStoreResponse{
 			{Store: &pb.NodeRecord{NodeId: 1}, Replicas: test.first}, {Store: &pb.NodeRecord{NodeId: 2}, Replicas: test.second, Logs: test.secondLogs},
-		})
-		ranges, err := surviving.selectRanges()
+		}
+		for _, store := range stores {
+			for _, replica := range store.Replicas {
+				replica.ReplicaId = kv.FindReplica(replica.Range.Membership, store.Store.NodeId)
+			}
+		}
+		surviving := newSurvivors(stores, test.directory)
+		ranges, excluded, err := surviving.selectRanges()
 		var parts []string
 		for _, planned := range ranges {
 			parts = append(parts, fmt.Sprintf("%s-%s:%d@%d", planned.StartKey, planned.EndKey, planned.SourceRangeID, planned.StoreID))
+		}
+		for _, replica := range excluded {
+			parts = append(parts, fmt.Sprintf("excluded=%d@%d", replica.RangeID, kv.GetNodeID(replica.ReplicaID)))
 		}
 		actual := strings.Join(append(parts, fmt.Sprint(surviving.listRetiredRanges())), " ")
 		if err != nil {

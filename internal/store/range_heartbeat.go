@@ -274,6 +274,7 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 	s.reporter.removalCheck.Store(response.RemovalCheck)
 	s.reporter.reachabilityFault.Store(new(response.ReachabilityFault))
 	s.host.SetWatchedPeers(response.WatchedPeerIds)
+	s.excluded.isRecoveryFinished.Store(!response.IsRecoveryUnfinished)
 	for _, descriptor := range response.NewerRanges {
 		if view := s.replicas.findSameRange(descriptor); view != nil {
 			view.group.RemoveIfExcluded(descriptor.Membership)

@@ -26,6 +26,7 @@ type recoveryState struct {
 	outbox        *incident.Outbox
 	epochs        *storeEpochs
 	fenceCalls    *fenceCallTracker
+	excluded      *excludedReplicas
 }
 
 // recoverReplicas opens the engine and the log, and starts the replicas once it has compared the disk with recorded.
@@ -63,6 +64,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 	if err != nil {
 		return err
 	}
+	s.excluded = newExcludedReplicas()
 	s.host, err = multiraft.OpenHost(multiraft.Config{
 		NodeID: s.nodeID, ClusterID: clusterID, Address: s.config.AdvertiseAddress,
 		FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
@@ -78,6 +80,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		PrefersLazyFollowers: s.config.PrefersLazyFollowers,
 		UpdateFences:         s.updateFences,
 		Resumption:           resumption,
+		RequestRemoval:       s.excluded.addReplica,
 		RecordDiscard:        s.recordDiscard,
 		MayExtendFenceRecord: func() bool { return s.features.IsActive(version.ExtendedFenceRecord) },
 		RelocatesAllLogs:     s.config.RelocatesAllLogs,
@@ -93,6 +96,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 func (s *store) startRecovery() {
 	transport.HandleFunc(s.listener, transport.MethodRebuildRanges, (&rangeRebuilder{store: s, mutex: syncutil.NewIOMutex()}).rebuildRanges)
 	transport.HandleFunc(s.listener, transport.MethodScanTransactions, s.serveScanTransactions)
+	s.tasks.Go(s.deleteExcludedReplicas)
 	s.runPeriodically(5*recoveryInterval, s.releaseFormerNodes)
 	s.runPeriodically(idleMarkInterval, s.markIdleRanges)
 	members := metaMembers{directory: s.directory}

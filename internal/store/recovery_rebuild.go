@@ -30,8 +30,10 @@ func (b *rangeRebuilder) rebuildRanges(_ context.Context, request *pb.RebuildRan
 	for isRetiring := true; isRetiring; {
 		isRetiring = false
 		for _, r := range s.replicas.listReplicas() {
-			if _, isRetired := slices.BinarySearch(request.RetiredRangeIds, r.view.Load().descriptor.RangeId); isRetired {
-				if err := b.retireReplica(r.view.Load().descriptor.RangeId, request.Ranges); err != nil {
+			descriptor := r.view.Load().descriptor
+			_, isRetired := slices.BinarySearch(request.RetiredRangeIds, descriptor.RangeId)
+			if isRetired || kv.FindReplica(descriptor.Membership, s.nodeID) == request.ExcludedReplicaIds[descriptor.RangeId] {
+				if err := b.retireReplica(descriptor.RangeId, request.Ranges); err != nil {
 					return err
 				}
 				isRetiring = true

@@ -186,6 +186,7 @@ func (i *replicaInspection) addReplica(log *inspectedLog, replicaID kv.ReplicaID
 		return // The store deletes the data when it starts the replica.
 	}
 	log.raiseCommitIndex(func(rangeID kv.RangeID) bool { return i.logs[rangeID] != nil })
+	summary.ReplicaId = replicaID
 	descriptor, children := log.applyCommittedChanges(summary.Range)
 	summary.Range, summary.LastEntry, i.response.Replicas = descriptor, log.lastEntry, append(i.response.Replicas, summary)
 	for _, child := range children {

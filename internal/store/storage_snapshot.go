@@ -38,6 +38,7 @@ func (s *store) ReceiveSnapshot(groupID uint64, checkpoint multiraft.Checkpoint,
 	}
 	if conflicting := s.replicas.claimSpan(descriptor); conflicting != nil {
 		sink.Close()
+		s.excluded.recordReplacement(descriptor)
 		// An idle replica that missed its removal would otherwise block this one until its periodic audit.
 		if view := s.replicas.findSameRange(conflicting); view != nil {
 			view.group.RequestAudit()

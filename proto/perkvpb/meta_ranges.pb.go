@@ -680,21 +680,22 @@ type StoreHeartbeatResponse struct {
 	ReadSafePoint uint64                 `protobuf:"varint,2,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"` // Reads and prewrites below it are refused, and older locks are settled.
 	GcSafePoint   uint64                 `protobuf:"varint,3,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`       // At most read_safe_point. Versions that are invisible at and above it are collected.
 	// An outcome below it may have expired. It is 0 until the cluster is finalized, and stores keep outcomes from then on.
-	OutcomeSafePoint   uint64              `protobuf:"varint,150,opt,name=outcome_safe_point,json=outcomeSafePoint,proto3" json:"outcome_safe_point,omitempty"`
-	OutcomeGcSafePoint uint64              `protobuf:"varint,151,opt,name=outcome_gc_safe_point,json=outcomeGcSafePoint,proto3" json:"outcome_gc_safe_point,omitempty"` // At most outcome_safe_point. Outcomes at or below it are deleted.
-	FirstRange         *RangeDescriptor    `protobuf:"bytes,4,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`                                // Sent to its initial replicas until they exist.
-	NewerRanges        []*RangeDescriptor  `protobuf:"bytes,5,rep,name=newer_ranges,json=newerRanges,proto3" json:"newer_ranges,omitempty"`                             // Current descriptors of leaderless_ranges.
-	ReleasedNodeIds    []uint32            `protobuf:"varint,6,rep,packed,name=released_node_ids,json=releasedNodeIds,proto3" json:"released_node_ids,omitempty"`       // former_node_ids that no range includes any more.
-	MetaPositions      []*LogPosition      `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`
-	Cluster            *GetClusterResponse `protobuf:"bytes,50,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	RemovalCheck       *RemovalCheck       `protobuf:"bytes,8,opt,name=removal_check,json=removalCheck,proto3" json:"removal_check,omitempty"`
-	DownNodeIds        []uint32            `protobuf:"varint,20,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`          // Stores that send no heartbeats.
-	WatchedPeerIds     []uint32            `protobuf:"varint,60,rep,packed,name=watched_peer_ids,json=watchedPeerIds,proto3" json:"watched_peer_ids,omitempty"` // The running unreachable_peer_ids. They stay monitored without a shared range.
-	ReachabilityFault  string              `protobuf:"bytes,61,opt,name=reachability_fault,json=reachabilityFault,proto3" json:"reachability_fault,omitempty"`  // Why other nodes cannot use the store, or empty.
-	IsLagging          bool                `protobuf:"varint,62,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`                         // The store is in recent lagging_peer_ids.
-	Epochs             *RecoveryEpochs     `protobuf:"bytes,245,opt,name=epochs,proto3" json:"epochs,omitempty"`                                                // Of the witnessed state.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	OutcomeSafePoint     uint64              `protobuf:"varint,150,opt,name=outcome_safe_point,json=outcomeSafePoint,proto3" json:"outcome_safe_point,omitempty"`
+	OutcomeGcSafePoint   uint64              `protobuf:"varint,151,opt,name=outcome_gc_safe_point,json=outcomeGcSafePoint,proto3" json:"outcome_gc_safe_point,omitempty"` // At most outcome_safe_point. Outcomes at or below it are deleted.
+	FirstRange           *RangeDescriptor    `protobuf:"bytes,4,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`                                // Sent to its initial replicas until they exist.
+	NewerRanges          []*RangeDescriptor  `protobuf:"bytes,5,rep,name=newer_ranges,json=newerRanges,proto3" json:"newer_ranges,omitempty"`                             // Current descriptors of leaderless_ranges.
+	ReleasedNodeIds      []uint32            `protobuf:"varint,6,rep,packed,name=released_node_ids,json=releasedNodeIds,proto3" json:"released_node_ids,omitempty"`       // former_node_ids that no range includes any more.
+	MetaPositions        []*LogPosition      `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`
+	Cluster              *GetClusterResponse `protobuf:"bytes,50,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	RemovalCheck         *RemovalCheck       `protobuf:"bytes,8,opt,name=removal_check,json=removalCheck,proto3" json:"removal_check,omitempty"`
+	DownNodeIds          []uint32            `protobuf:"varint,20,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`                      // Stores that send no heartbeats.
+	WatchedPeerIds       []uint32            `protobuf:"varint,60,rep,packed,name=watched_peer_ids,json=watchedPeerIds,proto3" json:"watched_peer_ids,omitempty"`             // The running unreachable_peer_ids. They stay monitored without a shared range.
+	ReachabilityFault    string              `protobuf:"bytes,61,opt,name=reachability_fault,json=reachabilityFault,proto3" json:"reachability_fault,omitempty"`              // Why other nodes cannot use the store, or empty.
+	IsLagging            bool                `protobuf:"varint,62,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`                                     // The store is in recent lagging_peer_ids.
+	Epochs               *RecoveryEpochs     `protobuf:"bytes,245,opt,name=epochs,proto3" json:"epochs,omitempty"`                                                            // Of the witnessed state.
+	IsRecoveryUnfinished bool                `protobuf:"varint,257,opt,name=is_recovery_unfinished,json=isRecoveryUnfinished,proto3" json:"is_recovery_unfinished,omitempty"` // `perkv recover apply` has begun, and has not reported.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeatResponse) Reset() {
@@ -837,6 +838,13 @@ func (x *StoreHeartbeatResponse) GetEpochs() *RecoveryEpochs {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *StoreHeartbeatResponse) GetIsRecoveryUnfinished() bool {
+	if x != nil {
+		return x.IsRecoveryUnfinished
+	}
+	return false
 }
 
 // RemovalCheck asks the range leaders for proof that no range has a replica on the leaving stores node_ids.
@@ -1146,7 +1154,7 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x13serving_interval_ms\x18= \x01(\rR\x11servingIntervalMs\x12$\n" +
 	"\x0eheard_peer_ids\x18> \x03(\rR\fheardPeerIds\x12$\n" +
 	"\x0estuck_peer_ids\x18? \x03(\rR\fstuckPeerIds\x12(\n" +
-	"\x10lagging_peer_ids\x18@ \x03(\rR\x0elaggingPeerIds\"\xb4\x06\n" +
+	"\x10lagging_peer_ids\x18@ \x03(\rR\x0elaggingPeerIds\"\xeb\x06\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +
@@ -1165,7 +1173,8 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x12reachability_fault\x18= \x01(\tR\x11reachabilityFault\x12\x1d\n" +
 	"\n" +
 	"is_lagging\x18> \x01(\bR\tisLagging\x126\n" +
-	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\"9\n" +
+	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x125\n" +
+	"\x16is_recovery_unfinished\x18\x81\x02 \x01(\bR\x14isRecoveryUnfinished\"9\n" +
 	"\fRemovalCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"/\n" +

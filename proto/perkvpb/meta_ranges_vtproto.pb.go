@@ -268,6 +268,7 @@ func (m *StoreHeartbeatResponse) CloneVT() *StoreHeartbeatResponse {
 	r.ReachabilityFault = m.ReachabilityFault
 	r.IsLagging = m.IsLagging
 	r.Epochs = m.Epochs.CloneVT()
+	r.IsRecoveryUnfinished = m.IsRecoveryUnfinished
 	if rhs := m.NewerRanges; rhs != nil {
 		tmpContainer := make([]*RangeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -902,6 +903,9 @@ func (this *StoreHeartbeatResponse) EqualVT(that *StoreHeartbeatResponse) bool {
 		return false
 	}
 	if !this.Epochs.EqualVT(that.Epochs) {
+		return false
+	}
+	if this.IsRecoveryUnfinished != that.IsRecoveryUnfinished {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1764,6 +1768,18 @@ func (m *StoreHeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecoveryUnfinished {
+		i--
+		if m.IsRecoveryUnfinished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Epochs != nil {
 		size, err := m.Epochs.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2519,6 +2535,9 @@ func (m *StoreHeartbeatResponse) SizeVT() (n int) {
 	if m.Epochs != nil {
 		l = m.Epochs.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRecoveryUnfinished {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5110,6 +5129,26 @@ func (m *StoreHeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 257:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecoveryUnfinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecoveryUnfinished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8090,6 +8129,26 @@ func (m *StoreHeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 257:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecoveryUnfinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecoveryUnfinished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

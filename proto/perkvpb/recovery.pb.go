@@ -83,6 +83,7 @@ type ReplicaSummary struct {
 	LastEntry     *EntryId               `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	CompleteTs    uint64                 `protobuf:"varint,4,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`         // The replica has every commit of its range up to this timestamp.
 	LastCommitTs  uint64                 `protobuf:"varint,5,opt,name=last_commit_ts,json=lastCommitTs,proto3" json:"last_commit_ts,omitempty"` // A transaction whose lock the log lacks commits after this timestamp.
+	ReplicaId     uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +149,13 @@ func (x *ReplicaSummary) GetCompleteTs() uint64 {
 func (x *ReplicaSummary) GetLastCommitTs() uint64 {
 	if x != nil {
 		return x.LastCommitTs
+	}
+	return 0
+}
+
+func (x *ReplicaSummary) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
 	}
 	return 0
 }
@@ -459,8 +467,10 @@ type RebuildRangesRequest struct {
 	Epoch           uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                     // It must equal the store's epoch.
 	RetiredRangeIds []uint64               `protobuf:"varint,3,rep,packed,name=retired_range_ids,json=retiredRangeIds,proto3" json:"retired_range_ids,omitempty"` // Ascending.
 	Ranges          []*RebuiltRange        `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`                                                    // In key order.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Replica ids by range id. Each is retired too, unless a later replica of its range, which is live, has replaced it.
+	ExcludedReplicaIds map[uint64]uint64 `protobuf:"bytes,5,rep,name=excluded_replica_ids,json=excludedReplicaIds,proto3" json:"excluded_replica_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RebuildRangesRequest) Reset() {
@@ -517,6 +527,13 @@ func (x *RebuildRangesRequest) GetRetiredRangeIds() []uint64 {
 func (x *RebuildRangesRequest) GetRanges() []*RebuiltRange {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *RebuildRangesRequest) GetExcludedReplicaIds() map[uint64]uint64 {
+	if x != nil {
+		return x.ExcludedReplicaIds
 	}
 	return nil
 }
@@ -1095,7 +1112,7 @@ var File_perkvpb_recovery_proto protoreflect.FileDescriptor
 
 const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x16perkvpb/recovery.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_state.proto\x1a\x15perkvpb/version.proto\"\xec\x01\n" +
+	"\x16perkvpb/recovery.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_state.proto\x1a\x15perkvpb/version.proto\"\x8b\x02\n" +
 	"\x0eReplicaSummary\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12&\n" +
 	"\x0fparent_range_id\x18\x02 \x01(\x04R\rparentRangeId\x125\n" +
@@ -1103,7 +1120,9 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"last_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\x12\x1f\n" +
 	"\vcomplete_ts\x18\x04 \x01(\x04R\n" +
 	"completeTs\x12$\n" +
-	"\x0elast_commit_ts\x18\x05 \x01(\x04R\flastCommitTs\"\x9b\x01\n" +
+	"\x0elast_commit_ts\x18\x05 \x01(\x04R\flastCommitTs\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x06 \x01(\x04R\treplicaId\"\x9b\x01\n" +
 	"\n" +
 	"LogSummary\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
@@ -1132,12 +1151,16 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\fRebuiltRange\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12&\n" +
 	"\x0fsource_range_id\x18\x02 \x01(\x04R\rsourceRangeId\x129\n" +
-	"\fsource_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\vsourceEntry\"\xa6\x01\n" +
+	"\fsource_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\vsourceEntry\"\xdc\x02\n" +
 	"\x14RebuildRangesRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12*\n" +
 	"\x11retired_range_ids\x18\x03 \x03(\x04R\x0fretiredRangeIds\x123\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x1b.perkv.cluster.RebuiltRangeR\x06ranges\"\x9a\x01\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x1b.perkv.cluster.RebuiltRangeR\x06ranges\x12m\n" +
+	"\x14excluded_replica_ids\x18\x05 \x03(\v2;.perkv.cluster.RebuildRangesRequest.ExcludedReplicaIdsEntryR\x12excludedReplicaIds\x1aE\n" +
+	"\x17ExcludedReplicaIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9a\x01\n" +
 	"\x17ScanTransactionsRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x15\n" +
 	"\x06min_ts\x18\x02 \x01(\x04R\x05minTs\x12 \n" +
@@ -1211,7 +1234,7 @@ func file_perkvpb_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_perkvpb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_perkvpb_recovery_proto_goTypes = []any{
 	(TransactionRecordKind)(0),       // 0: perkv.cluster.TransactionRecordKind
 	(*ReplicaSummary)(nil),           // 1: perkv.cluster.ReplicaSummary
@@ -1227,46 +1250,48 @@ var file_perkvpb_recovery_proto_goTypes = []any{
 	(*SealStoreRequest)(nil),         // 11: perkv.cluster.SealStoreRequest
 	(*InspectMemberResponse)(nil),    // 12: perkv.cluster.InspectMemberResponse
 	(*RebuildMetaRequest)(nil),       // 13: perkv.cluster.RebuildMetaRequest
-	(*RangeDescriptor)(nil),          // 14: perkv.cluster.RangeDescriptor
-	(*EntryId)(nil),                  // 15: perkv.cluster.EntryId
-	(*NodeRecord)(nil),               // 16: perkv.cluster.NodeRecord
-	(*RecoveryEpochs)(nil),           // 17: perkv.cluster.RecoveryEpochs
-	(*ClusterVersion)(nil),           // 18: perkv.cluster.ClusterVersion
-	(*LogPositions)(nil),             // 19: perkv.cluster.LogPositions
-	(*WitnessSets)(nil),              // 20: perkv.cluster.WitnessSets
-	(*ClusterSettings)(nil),          // 21: perkv.cluster.ClusterSettings
-	(*Lineage)(nil),                  // 22: perkv.cluster.Lineage
-	(*MetaState)(nil),                // 23: perkv.cluster.MetaState
+	nil,                              // 14: perkv.cluster.RebuildRangesRequest.ExcludedReplicaIdsEntry
+	(*RangeDescriptor)(nil),          // 15: perkv.cluster.RangeDescriptor
+	(*EntryId)(nil),                  // 16: perkv.cluster.EntryId
+	(*NodeRecord)(nil),               // 17: perkv.cluster.NodeRecord
+	(*RecoveryEpochs)(nil),           // 18: perkv.cluster.RecoveryEpochs
+	(*ClusterVersion)(nil),           // 19: perkv.cluster.ClusterVersion
+	(*LogPositions)(nil),             // 20: perkv.cluster.LogPositions
+	(*WitnessSets)(nil),              // 21: perkv.cluster.WitnessSets
+	(*ClusterSettings)(nil),          // 22: perkv.cluster.ClusterSettings
+	(*Lineage)(nil),                  // 23: perkv.cluster.Lineage
+	(*MetaState)(nil),                // 24: perkv.cluster.MetaState
 }
 var file_perkvpb_recovery_proto_depIdxs = []int32{
-	14, // 0: perkv.cluster.ReplicaSummary.range:type_name -> perkv.cluster.RangeDescriptor
-	15, // 1: perkv.cluster.ReplicaSummary.last_entry:type_name -> perkv.cluster.EntryId
-	15, // 2: perkv.cluster.LogSummary.lost_entry:type_name -> perkv.cluster.EntryId
-	16, // 3: perkv.cluster.InspectStoreResponse.store:type_name -> perkv.cluster.NodeRecord
-	17, // 4: perkv.cluster.InspectStoreResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	18, // 5: perkv.cluster.InspectStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	19, // 6: perkv.cluster.InspectStoreResponse.witness_record:type_name -> perkv.cluster.LogPositions
+	15, // 0: perkv.cluster.ReplicaSummary.range:type_name -> perkv.cluster.RangeDescriptor
+	16, // 1: perkv.cluster.ReplicaSummary.last_entry:type_name -> perkv.cluster.EntryId
+	16, // 2: perkv.cluster.LogSummary.lost_entry:type_name -> perkv.cluster.EntryId
+	17, // 3: perkv.cluster.InspectStoreResponse.store:type_name -> perkv.cluster.NodeRecord
+	18, // 4: perkv.cluster.InspectStoreResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	19, // 5: perkv.cluster.InspectStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	20, // 6: perkv.cluster.InspectStoreResponse.witness_record:type_name -> perkv.cluster.LogPositions
 	1,  // 7: perkv.cluster.InspectStoreResponse.replicas:type_name -> perkv.cluster.ReplicaSummary
 	2,  // 8: perkv.cluster.InspectStoreResponse.logs:type_name -> perkv.cluster.LogSummary
-	14, // 9: perkv.cluster.RebuiltRange.range:type_name -> perkv.cluster.RangeDescriptor
-	15, // 10: perkv.cluster.RebuiltRange.source_entry:type_name -> perkv.cluster.EntryId
+	15, // 9: perkv.cluster.RebuiltRange.range:type_name -> perkv.cluster.RangeDescriptor
+	16, // 10: perkv.cluster.RebuiltRange.source_entry:type_name -> perkv.cluster.EntryId
 	5,  // 11: perkv.cluster.RebuildRangesRequest.ranges:type_name -> perkv.cluster.RebuiltRange
-	0,  // 12: perkv.cluster.TransactionRecord.kind:type_name -> perkv.cluster.TransactionRecordKind
-	8,  // 13: perkv.cluster.ScanTransactionsResponse.records:type_name -> perkv.cluster.TransactionRecord
-	15, // 14: perkv.cluster.MetaSummary.entry:type_name -> perkv.cluster.EntryId
-	20, // 15: perkv.cluster.MetaSummary.witnesses:type_name -> perkv.cluster.WitnessSets
-	21, // 16: perkv.cluster.MetaSummary.settings:type_name -> perkv.cluster.ClusterSettings
-	17, // 17: perkv.cluster.MetaSummary.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	22, // 18: perkv.cluster.MetaSummary.lineage:type_name -> perkv.cluster.Lineage
-	16, // 19: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	18, // 20: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	23, // 21: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
-	23, // 22: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 12: perkv.cluster.RebuildRangesRequest.excluded_replica_ids:type_name -> perkv.cluster.RebuildRangesRequest.ExcludedReplicaIdsEntry
+	0,  // 13: perkv.cluster.TransactionRecord.kind:type_name -> perkv.cluster.TransactionRecordKind
+	8,  // 14: perkv.cluster.ScanTransactionsResponse.records:type_name -> perkv.cluster.TransactionRecord
+	16, // 15: perkv.cluster.MetaSummary.entry:type_name -> perkv.cluster.EntryId
+	21, // 16: perkv.cluster.MetaSummary.witnesses:type_name -> perkv.cluster.WitnessSets
+	22, // 17: perkv.cluster.MetaSummary.settings:type_name -> perkv.cluster.ClusterSettings
+	18, // 18: perkv.cluster.MetaSummary.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	23, // 19: perkv.cluster.MetaSummary.lineage:type_name -> perkv.cluster.Lineage
+	17, // 20: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	19, // 21: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	24, // 22: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
+	24, // 23: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_recovery_proto_init() }
@@ -1283,7 +1308,7 @@ func file_perkvpb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_recovery_proto_rawDesc), len(file_perkvpb_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

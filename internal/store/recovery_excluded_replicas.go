@@ -1,0 +1,180 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// An excluded replica may be the last copy of its keys, also of those that have split off since. The store deletes it only after a quorum
+// has confirmed the leader of each of those keys, and while no recovery is unfinished. A snapshot that the replica blocks counts as such a
+// confirmation and overrides an unfinished recovery, because its range may have no quorum without it. See journal/excluded-replicas.md.
+
+const (
+	// quorumProofTimeout bounds the wait for one leader, and excludedRetryInterval spaces the attempts.
+	quorumProofTimeout    = time.Second
+	excludedRetryInterval = 250 * time.Millisecond
+	// replacementTTL is the time for which a rejected snapshot counts. Its sender repeats it sooner.
+	replacementTTL = 10 * time.Second
+)
+
+// excludedReplicas holds the replicas that wait for their deletion. It is safe for concurrent use.
+type excludedReplicas struct {
+	isRecoveryFinished atomic.Bool // From the last response to a heartbeat, and false before the first.
+	wakeup             chan struct{}
+
+	mutex sync.Mutex
+	// replacements has an entry for each replica, with the snapshots of newer ranges that it has blocked.
+	replacements map[*replica]map[kv.RangeID]blockedSnapshot
+}
+
+type blockedSnapshot struct {
+	descriptor *pb.RangeDescriptor
+	expiryTime time.Time
+}
+
+func newExcludedReplicas() *excludedReplicas {
+	return &excludedReplicas{wakeup: make(chan struct{}, 1), replacements: map[*replica]map[kv.RangeID]blockedSnapshot{}}
+}
+
+// addReplica implements multiraft.Config.RequestRemoval.
+func (e *excludedReplicas) addReplica(stateMachine multiraft.StateMachine) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if r := stateMachine.(*replica); e.replacements[r] == nil {
+		e.replacements[r] = map[kv.RangeID]blockedSnapshot{}
+		syncutil.SendSignal(e.wakeup)
+	}
+}
+
+func (e *excludedReplicas) deleteReplica(r *replica) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.replacements, r)
+}
+
+func (e *excludedReplicas) listReplicas() []*replica {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.SortedFunc(maps.Keys(e.replacements), func(a, b *replica) int { return bytes.Compare(a.startKey, b.startKey) })
+}
+
+// recordReplacement notes that the store has rejected a snapshot of offered, because another range overlaps it.
+func (e *excludedReplicas) recordReplacement(offered *pb.RangeDescriptor) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for r, replacements := range e.replacements {
+		if local := r.view.Load().descriptor; offered.Version > local.Version && kv.HasOverlap(offered, local) {
+			replacements[offered.RangeId] = blockedSnapshot{offered, time.Now().Add(replacementTTL)}
+		}
+	}
+}
+
+// listReplacements returns the ranges whose snapshots wait for the deletion of r.
+func (e *excludedReplicas) listReplacements(r *replica) (descriptors []*pb.RangeDescriptor) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, offered := range e.replacements[r] {
+		if time.Now().Before(offered.expiryTime) {
+			descriptors = append(descriptors, offered.descriptor)
+		}
+	}
+	return descriptors
+}
+
+// deleteExcludedReplicas runs until the store stops.
+func (s *store) deleteExcludedReplicas() {
+	for s.ctx.Err() == nil {
+		var proofs errgroup.Group
+		proofs.SetLimit(maxConcurrentCheckCount)
+		for _, r := range s.excluded.listReplicas() {
+			proofs.Go(func() error { return s.deleteExcludedReplica(r) })
+		}
+		if err := proofs.Wait(); err != nil {
+			s.logger.Debug("keeping an excluded replica, which may be the last copy of its keys", "error", err)
+			_ = retry.Sleep(s.ctx, excludedRetryInterval) // The loop checks the context.
+			continue
+		}
+		select {
+		case <-s.excluded.wakeup:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// deleteExcludedReplica returns an error while a range may still need the data of r.
+func (s *store) deleteExcludedReplica(r *replica) error {
+	descriptor := r.view.Load().descriptor
+	if view := s.replicas.findSameRange(descriptor); view == nil || view.replica != r { // A rebuild or a snapshot has replaced it.
+		s.excluded.deleteReplica(r)
+		return nil
+	}
+	replacements := s.excluded.listReplacements(r)
+	if len(replacements) == 0 && !s.excluded.isRecoveryFinished.Load() {
+		return errors.New("meta has not confirmed that every recovery has finished")
+	}
+	for key := descriptor.StartKey; ; {
+		var covering *pb.RangeDescriptor
+		var err error
+		if index := slices.IndexFunc(replacements, func(offered *pb.RangeDescriptor) bool { return kv.ContainsKey(offered, key) }); index >= 0 {
+			covering = replacements[index]
+		} else if covering, err = s.confirmRangeLeader(key); err != nil {
+			return err
+		}
+		if key = covering.EndKey; len(key) == 0 || !kv.IsBeforeEnd(key, descriptor.EndKey) {
+			break
+		}
+	}
+	s.excluded.deleteReplica(r)
+	r.group.CompleteRemoval()
+	return nil
+}
+
+// confirmRangeLeader returns a descriptor that contains key, after a quorum has confirmed one leader for all keys from key to its end.
+func (s *store) confirmRangeLeader(key []byte) (*pb.RangeDescriptor, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, quorumProofTimeout)
+	defer cancel()
+	for {
+		route, err := s.router.LocateKey(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		call := &routing.Call{Method: transport.MethodResolveLocks, Response: &pb.Empty{}, Key: key, LastKey: getLastKey(route.Range.EndKey)}
+		if len(call.LastKey) == 0 { // The range ends at the lowest valid key.
+			return route.Range, nil
+		} else if len(key) == 0 {
+			call.Key = []byte{0}
+		}
+		// No lock has start_ts=0. A leader confirms a request without effects as a read, and only if it holds both keys.
+		call.Request = &pb.ResolveLocksRequest{Resolutions: []*pb.LockResolution{{Keys: [][]byte{call.Key, call.LastKey}}}}
+		if err := s.router.Send(ctx, call); !errors.Is(err, routing.ErrRangeSplit) {
+			return route.Range, err
+		}
+	}
+}
+
+// getLastKey returns the highest key of at most kv.MaxKeySize bytes below the exclusive endKey, which is empty if it is unbounded.
+func getLastKey(endKey []byte) []byte {
+	lastKey := bytes.Repeat([]byte{0xff}, kv.MaxKeySize)
+	if size := copy(lastKey, endKey); size > 0 && lastKey[size-1] == 0 {
+		return lastKey[:size-1]
+	} else if size > 0 {
+		lastKey[size-1]--
+	}
+	return lastKey
+}

@@ -36,6 +36,9 @@ var ErrFallback = errors.New("the batch cannot take the fast path")
 // errStaleRoute ends an attempt without effect that a store has redirected.
 var errStaleRoute = errors.New("a route of the batch is stale")
 
+// errQueuedKeyBusy ends an attempt without effect whose round has not got its key. A group would wait for the same key.
+var errQueuedKeyBusy = kv.NewError(pb.Code_CODE_NOT_SENT, "the attempt had no effect: other writers occupy the queued key of the batch")
+
 // IsStaleRoute reports whether a store has redirected a request with err.
 func IsStaleRoute(err error) bool {
 	return kv.HasCode(err, pb.Code_CODE_NOT_LEADER) || kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH)
@@ -74,7 +77,7 @@ func (m *shareMeter) recordSample(isTrue bool) {
 }
 
 // wasteMeter measures the share of attempts that fall back, or that lock keys for a batch that fails. Each costs more than its
-// batch would have cost at its home.
+// batch would have cost at its home. Batches with a hot key are exempt, because their groups would interrupt the rounds of all clients.
 type wasteMeter struct {
 	shareMeter
 	skippedCount atomic.Uint32
@@ -110,7 +113,7 @@ func (s *Sender) newFastAttempt(operations []*pb.BatchOperation, busiestKey []by
 	if primaryKey == nil {
 		primaryKey, queuedKey = busiestKey, nil
 	}
-	if isHot && queuedKey == nil || s.recentWrites.containsAnyKey(operations, queuedKey) || !s.waste.admitAttempt() {
+	if isHot && queuedKey == nil || s.recentWrites.containsAnyKey(operations, queuedKey) || !isHot && !s.waste.admitAttempt() {
 		return nil
 	}
 	a := &fastAttempt{operations: operations}
@@ -195,7 +198,9 @@ func IsDelay(err error) bool {
 // selectNextPath returns the result of SendOnFastPath after a delay with cause. A leader reports CODE_KEY_LOCKED only for a hot key.
 func selectNextPath(request *pb.ExecuteBatchRequest, cause error) error {
 	switch {
-	case request.HomeRank == 0 && !kv.HasCode(cause, pb.Code_CODE_KEY_LOCKED):
+	case kv.HasCode(cause, pb.Code_CODE_KEY_LOCKED):
+		return errQueuedKeyBusy
+	case request.HomeRank == 0:
 		return ErrFallback
 	case kv.HasCode(cause, pb.Code_CODE_OVERLOADED):
 		return cause
@@ -215,20 +220,25 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 		}
 	}
 	a := s.newFastAttempt(request.Operations, busiestKey, isHot)
-	if a == nil && isHot && slices.ContainsFunc(request.Operations, s.lacksLeader) {
+	if a == nil && isHot && s.hasDelayedRange(request.Operations, busiestKey) {
 		return errStaleRoute
 	} else if a == nil {
 		return ErrFallback
 	}
-	a.IsRetry = request.Priority != 0
+	a.Priority = request.Priority
 	if a.StartTS, err = s.connection.Meta.GetPrefetchedTimestamp(ctx, 0); err != nil {
 		return err
 	}
 	request.BatchId = a.StartTS
+	recordWaste := func(isWasted bool) {
+		if !isHot {
+			s.waste.recordSample(isWasted)
+		}
+	}
 	commitTS, err := s.connection.Coordinator.CommitOperations(ctx, &a.OperationsTransaction)
 	switch {
 	case commitTS != 0:
-		s.waste.recordSample(false)
+		recordWaste(false)
 		if last := &a.Ranges[len(a.Ranges)-1]; last.IsEvaluated && last.Request.QueuedOperationNumber != 0 {
 			s.recordQueuedCommit(busiestKey, &last.Response)
 		}
@@ -237,7 +247,7 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 	case kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN):
 		return &UnknownError{AnchorKey: bytes.Clone(a.PrimaryKey), BatchID: a.StartTS, IsTransaction: true, Cause: err, ReleaseHold: a.ReleaseHold}
 	case a.collectFailure(response):
-		s.waste.recordSample(a.hasLockedKeys())
+		recordWaste(a.hasLockedKeys())
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
@@ -248,13 +258,20 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 	case err != nil && IsDelay(err):
 		return selectNextPath(request, err)
 	}
-	if !a.IsRetry { // A retry may have met the locks of the previous attempt.
-		s.waste.recordSample(true)
+	if a.Priority == 0 { // A retry may have met the locks of an attempt whose reply was lost.
+		recordWaste(true)
 	}
 	if partnerIndex := a.findRejectedOperation(); isHot && partnerIndex >= 0 && kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) {
 		return s.sendToPartner(ctx, request, response, partnerIndex)
 	}
 	return ErrFallback
+}
+
+// hasDelayedRange reports whether a range of operations has no known leader, or that of busiestKey is unresponsive.
+func (s *Sender) hasDelayedRange(operations []*pb.BatchOperation, busiestKey []byte) bool {
+	c := s.connection.Coordinator
+	return slices.ContainsFunc(operations, s.lacksLeader) ||
+		c.HasOnePhaseCommits() && !c.CanCommitOperations(s.connection.Router.GetCachedRoute(busiestKey))
 }
 
 func (s *Sender) lacksLeader(operation *pb.BatchOperation) bool {

@@ -119,7 +119,7 @@ func (m *MergedBatch) Commit(ctx context.Context, router *routing.Router, c *coo
 		a.operations, a.BatchIDs = append(a.operations, request.Operations...), append(a.BatchIDs, request.BatchId)
 	}
 	a.operations = append(a.operations, &pb.BatchOperation{Kind: pb.OperationKind_OPERATION_KIND_REQUIRE_ABSENT, Key: first.SharedHomeKey})
-	a.StartTS, a.PrimaryKey, a.ReservationOwner, a.IsRetry = m.StartTS, first.SharedHomeKey, m.ReservationOwner, first.Priority != 0
+	a.StartTS, a.PrimaryKey, a.ReservationOwner, a.Priority = m.StartTS, first.SharedHomeKey, m.ReservationOwner, first.Priority
 	a.HoldStartTS = func(kv.Timestamp) func() { return func() {} } // The clients hold the ids, which are older.
 	queuedKey, route := first.Operations[first.HomeIndex].Key, router.GetCachedRoute(a.PrimaryKey)
 	if route != nil && !kv.ContainsKey(route.Range, queuedKey) {

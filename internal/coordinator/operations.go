@@ -13,6 +13,9 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
+// retryAttemptCount selects the lock TTL of every attempt of a batch after the first.
+const retryAttemptCount = maxRetryFactor / 2
+
 // RangeOperations are the operations of a batch whose keys lie in one range, and the result of their only attempt.
 type RangeOperations struct {
 	Route    *routing.Route
@@ -27,7 +30,7 @@ type OperationsTransaction struct {
 	StartTS    kv.Timestamp
 	PrimaryKey []byte
 	Ranges     []RangeOperations // The last holds PrimaryKey. A response may arrive after CommitOperations has returned.
-	IsRetry    bool              // The locks get a longer TTL.
+	Priority   kv.Timestamp      // The id of the first attempt, or 0 in that attempt. The locks of a later one get a longer TTL.
 	// ReservationOwner and BatchIDs are set by a store that merges batches. It has admitted them, and has called ConfirmLeader.
 	ReservationOwner uint64
 	BatchIDs         []kv.Timestamp
@@ -62,8 +65,8 @@ func (c *Coordinator) WaitForCommitProgress(ctx context.Context, key []byte) err
 // every other case without a commit timestamp, the transaction never commits.
 func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransaction) (kv.Timestamp, error) {
 	attemptCount := 0
-	if t.IsRetry {
-		attemptCount = maxRetryFactor / 2
+	if t.Priority != 0 {
+		attemptCount = retryAttemptCount
 	}
 	startTime, lockTTLMS := time.Now(), kv.ConvertToMilliseconds(c.computeLockTTL(0, false, attemptCount))
 	secondaries, primary := t.Ranges[:len(t.Ranges)-1], &t.Ranges[len(t.Ranges)-1]
@@ -72,7 +75,7 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 		request.StartTs, request.PrimaryKey, request.LockTtlMs = t.StartTS, t.PrimaryKey, lockTTLMS
 		request.IsFirstStep, request.ReservationOwner = index < max(len(secondaries), 1) && t.BatchIDs == nil, t.ReservationOwner
 	}
-	primary.Request.BatchIds = t.BatchIDs
+	primary.Request.BatchIds, primary.Request.Priority = t.BatchIDs, t.Priority
 	c.onePhaseCount.Add(1)
 	defer c.onePhaseCount.Add(-1)
 	var probe *leaderProbe
@@ -84,7 +87,7 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 		err = kv.NewError(pb.Code_CODE_UNAVAILABLE, "no quorum has confirmed a leader for primary_key=%.64q", t.PrimaryKey)
 	}
 	if !isLocked || err != nil {
-		c.ResolveLocksInBackground(t.StartTS, 0, lockedKeys)
+		c.abortOperations(ctx, t.StartTS, lockedKeys, err)
 		return 0, removeUnknownCode(err)
 	}
 	if GetCrashPoint(ctx) == CrashAfterSecondaryPrewrite {
@@ -112,8 +115,22 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 		t.ReleaseHold = t.HoldStartTS(t.StartTS)
 		return 0, newCrashError(CrashAfterPrimaryCommit)
 	}
-	c.ResolveLocksInBackground(t.StartTS, commitTS, lockedKeys)
+	if commitTS == 0 {
+		c.abortOperations(ctx, t.StartTS, lockedKeys, err)
+	} else {
+		c.ResolveLocksInBackground(t.StartTS, commitTS, lockedKeys)
+	}
 	return commitTS, err
+}
+
+// abortOperations rolls back lockedKeys after cause, which is nil for a failed operation. It waits for that if the batch may repeat the
+// fast path. The next attempt would otherwise take these locks for a conflict, make their keys hot, and select a costlier path.
+func (c *Coordinator) abortOperations(ctx context.Context, startTS kv.Timestamp, lockedKeys [][]byte, cause error) {
+	if cause == nil || kv.HasCode(cause, pb.Code_CODE_WRITE_CONFLICT) {
+		c.ResolveLocksInBackground(startTS, 0, lockedKeys)
+		return
+	}
+	c.rollBackLocks(ctx, startTS, lockedKeys, c.computeLockTTL(0, false, retryAttemptCount))
 }
 
 // prewriteOperations sends the requests of ranges in parallel. It returns copies of the keys that they have locked, in ascending

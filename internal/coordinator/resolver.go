@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/routing"
@@ -21,6 +22,7 @@ const (
 type resolution struct {
 	key               []byte
 	startTS, commitTS kv.Timestamp
+	attempted         chan<- struct{} // If not nil, it receives a value once the first request with key has ended.
 }
 
 func describeResolution(r resolution) ([]byte, int) { return r.key, len(r.key) + resolutionOverhead }
@@ -49,6 +51,25 @@ func (c *Coordinator) ResolveLocks(ctx context.Context, startTS, commitTS kv.Tim
 // share a request if one to their range is already in flight. Keys without a cached route, and keys beyond the bound
 // of the backlog, are left to the stores.
 func (c *Coordinator) ResolveLocksInBackground(startTS, commitTS kv.Timestamp, keys [][]byte) {
+	c.startResolutions(resolution{startTS: startTS, commitTS: commitTS}, keys)
+}
+
+// rollBackLocks is ResolveLocksInBackground for a rollback, with a wait for its first requests. That ends early with ctx or after timeout.
+func (c *Coordinator) rollBackLocks(ctx context.Context, startTS kv.Timestamp, keys [][]byte, timeout time.Duration) {
+	attempted := make(chan struct{}, len(keys))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for range c.startResolutions(resolution{startTS: startTS, attempted: attempted}, keys) {
+		select {
+		case <-attempted:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// startResolutions queues a copy of template for each of keys, and returns the number of those that it has not dropped.
+func (c *Coordinator) startResolutions(template resolution, keys [][]byte) (queuedCount int) {
 	for len(keys) > 0 {
 		route := c.router.GetCachedRoute(keys[0])
 		if route == nil {
@@ -56,22 +77,26 @@ func (c *Coordinator) ResolveLocksInBackground(startTS, commitTS kv.Timestamp, k
 			continue
 		}
 		count, size := measureRequest(keys, route.Range.EndKey, describeKey)
-		if queue := c.enqueueResolutions(route, startTS, commitTS, keys[:count], size); queue != nil {
+		queue, isQueued := c.enqueueResolutions(route, template, keys[:count], size)
+		if queue != nil {
 			c.sendQueue(queue, true)
 		}
-		keys = keys[count:]
+		if keys = keys[count:]; isQueued {
+			queuedCount += count
+		}
 	}
+	return queuedCount
 }
 
 // enqueueResolutions returns the queue of route if the caller must start its first request.
 func (c *Coordinator) enqueueResolutions(
-	route *routing.Route, startTS, commitTS kv.Timestamp, keys [][]byte, keySize int,
-) (started *resolutionQueue) {
+	route *routing.Route, template resolution, keys [][]byte, keySize int,
+) (started *resolutionQueue, isQueued bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	size := keySize + len(keys)*resolutionOverhead
 	if c.isStoppedLocked() || c.resolver.backlogSize+size > maxBacklogSize {
-		return nil
+		return nil, false
 	}
 	c.resolver.backlogSize += size
 	queue := c.resolver.queues[route]
@@ -82,9 +107,10 @@ func (c *Coordinator) enqueueResolutions(
 	}
 	queue.waiting = slices.Grow(queue.waiting, len(keys))
 	for _, key := range keys {
-		queue.waiting = append(queue.waiting, resolution{key, startTS, commitTS})
+		template.key = key
+		queue.waiting = append(queue.waiting, template)
 	}
-	return started
+	return started, true
 }
 
 // dequeueResolutions returns the next request's worth of queue. If there is none, it removes queue.
@@ -114,6 +140,11 @@ func (c *Coordinator) sendQueue(queue *resolutionQueue, mayDefer bool) {
 	call := newResolveCall(resolutions)
 	call.Request.(*pb.ResolveLocksRequest).MayDefer = mayDefer
 	c.router.StartRoute(queue.route, call.Method, call.Request, call.Response, func(err error) {
+		for _, r := range resolutions {
+			if r.attempted != nil {
+				r.attempted <- struct{}{}
+			}
+		}
 		isRetrying := err != nil && routing.IsTransient(err) && c.startGoroutine(func(ctx context.Context) {
 			slices.SortStableFunc(resolutions, func(a, b resolution) int { return bytes.Compare(a.key, b.key) })
 			operation := rangeOperation[resolution]{describeItem: describeResolution, newCall: newResolveCall}

@@ -5,7 +5,7 @@
 //  1. Reservations are advisory. They live in the memory of a leader and may vanish at any time; prewrite alone
 //     enforces isolation. Readers never consult them.
 //  2. Waiters are served in the order of their priorities, which a writer keeps across attempts, so none starves.
-//     A group of batches at its home key waits only for the current holder, so groups take every second turn.
+//     The groups and the rounds of a key wait only for the current holder and for each other, and then leave one turn to other writers.
 //     The other turns alternate between interactive writers and batches of other homes while both wait.
 //  3. A holder loses the key to any waiter after its TTL, and to an older waiter after a part of it. The oldest writer
 //     therefore acquires all of its keys, which rules out deadlock. A Lease extends only the TTL.
@@ -54,8 +54,8 @@ type Ticket struct {
 	Owner    uint64 // Not 0.
 	Priority kv.Timestamp
 	TTL      time.Duration
-	// IsHome marks a group of batches at its home key. It goes to the front of the queue, because it holds its other
-	// keys meanwhile and waits for nothing afterwards.
+	// IsHome marks a group of batches at its home key, or a round at its queued key. It goes to the front of the queue,
+	// because it holds its other keys meanwhile and waits for nothing afterwards.
 	IsHome bool
 	// OutranksHome marks batches whose home key outranks this key. A group at this key does not revoke them: that would
 	// abort their whole group, and waits in the order of the ranks form no cycle. Other older writers revoke them late.
@@ -80,6 +80,8 @@ type waiter struct {
 	Ticket
 	done      chan struct{} // Closed when the waiter leaves its queue.
 	isGranted bool
+	// arrivedDuringHomeTurn is set if the holder had IsHome when the waiter arrived.
+	arrivedDuringHomeTurn bool
 }
 
 // keyQueue exists while a key has a holder.
@@ -88,7 +90,7 @@ type keyQueue struct {
 	next      *keyQueue // In the shard.
 	holder    Ticket
 	grantTime time.Time
-	waiters   []*waiter     // In the order of compareTickets, except that IsHome comes first.
+	waiters   []*waiter     // In the order of compareTickets, after those with IsHome in the order of arrival.
 	timer     *time.Timer   // Armed while there are waiters.
 	released  chan struct{} // Created by CheckWrite, and closed when the holder changes.
 	// isBatchTurn is set from the turn of an interactive writer until that of batches of another home.
@@ -107,7 +109,7 @@ func (q *keyQueue) getRemainingTime() time.Duration {
 		return compareTickets(w.Ticket, q.holder) < 0 && (!w.IsHome || !q.holder.OutranksHome)
 	}
 	switch {
-	case !slices.ContainsFunc(q.waiters[:min(len(q.waiters), 2)], isOlder): // The oldest may be behind a group.
+	case !slices.ContainsFunc(q.waiters[:min(len(q.waiters), q.countHomeWaiters()+1)], isOlder):
 		if lease := q.holder.Lease; lease != nil {
 			return max(ttl-time.Since(q.grantTime), min(lease.getRemainingTime(), ttl)) // The lease may end early.
 		}
@@ -134,9 +136,17 @@ func (q *keyQueue) findPreemptingWaiter() *waiter {
 	return nil
 }
 
+// countHomeWaiters returns the number of waiters with IsHome, which precede the others.
+func (q *keyQueue) countHomeWaiters() (count int) {
+	for count < len(q.waiters) && q.waiters[count].IsHome {
+		count++
+	}
+	return count
+}
+
 func (q *keyQueue) insertWaiter(w *waiter) {
 	index := sort.Search(len(q.waiters), func(i int) bool {
-		return w.IsHome || !q.waiters[i].IsHome && compareTickets(q.waiters[i].Ticket, w.Ticket) > 0
+		return !q.waiters[i].IsHome && (w.IsHome || compareTickets(q.waiters[i].Ticket, w.Ticket) > 0)
 	})
 	q.waiters = slices.Insert(q.waiters, index, w)
 }
@@ -231,6 +241,7 @@ func (t *Table) Acquire(
 		return true, nil
 	}
 	queue, entry := *shard.findLink(hash), &waiter{Ticket: ticket, done: make(chan struct{})}
+	entry.arrivedDuringHomeTurn = queue.holder.IsHome
 	queue.insertWaiter(entry)
 	shard.updateQueue(hash)
 	shard.mutex.Unlock()
@@ -302,15 +313,18 @@ func (s *tableShard) updateQueue(hash KeyHash) {
 }
 
 // selectHolder returns the waiter whose turn is next. One turn serves one transaction but any number of batches, so an
-// overload of transactions must not delay batches by its whole queue.
+// overload of transactions must not delay batches by its whole queue. The groups and the rounds of the key must not pass it
+// only between themselves either.
 func (q *keyQueue) selectHolder() Ticket {
-	next := q.waiters[0]
+	first, others := q.waiters[0], q.waiters[q.countHomeWaiters():]
+	if first.IsHome && (len(others) == 0 || !q.holder.IsHome || !first.arrivedDuringHomeTurn) {
+		return first.Ticket
+	}
+	next := others[0]
 	if next.IsInteractive && q.isBatchTurn {
-		next = q.waiters[max(slices.IndexFunc(q.waiters, func(w *waiter) bool { return !w.IsInteractive }), 0)]
+		next = others[max(slices.IndexFunc(others, func(w *waiter) bool { return !w.IsInteractive }), 0)]
 	}
-	if !next.IsHome {
-		q.isBatchTurn = next.IsInteractive
-	}
+	q.isBatchTurn = next.IsInteractive
 	return next.Ticket
 }
 

@@ -13,6 +13,10 @@ import (
 const leaderDiscoveryTime = time.Second
 
 func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusRequest, response *pb.CheckStatusResponse) error {
+	if request.RollbackIfAbsent && request.MayDeferExpiry && s.commitQueues.isWaiting(request.StartTs) {
+		request = request.CloneVT()
+		request.RollbackIfAbsent = false // The commit has arrived, and sends no keep-alive while it waits for its round.
+	}
 	if isAnswered, err := s.checkUncommitted(ctx, request, response); isAnswered || err != nil {
 		return err
 	}

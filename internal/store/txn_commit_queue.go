@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,8 +25,10 @@ import (
 //  3. A failed operation is reported only if the queued key has had its value since the request's start timestamp.
 //  4. A round of a hot key may be evaluated on the value of a round that is proposed, but not yet applied. Both have the same view, and so
 //     the same term and range version: the later command follows in the log, and has an effect only if the earlier one has.
+//  5. Rounds wait for a busy key as a group at its home does, with the priority of their oldest first attempt. One reservation serves
+//     all calls that have arrived before it was granted, so the throughput does not depend on the duration of other writers' turns.
+//  6. Only a writer that waits for a lock of a waiting call rolls that call back. Readers and sweeps treat it as alive.
 const (
-	// A round may get only one turn for each group of another home that uses its key, and must then serve all that have arrived.
 	maxRoundCallCount  = 2048
 	maxRoundSize       = 1 << 20               // Of the keys and values of the operations.
 	maxQueuedCallCount = 2 * maxRoundCallCount // For each key.
@@ -51,6 +54,31 @@ type commitQueueShard struct {
 	mutex sync.Mutex
 	// queues has an entry for a key while one of its rounds has the turn. Keys whose hashes collide share it, and take turns.
 	queues map[reservation.KeyHash][]*operationsCall
+	// waitingCalls has the start timestamps of the calls that wait for a round or for their key. It is sharded by timestamp.
+	waitingCalls map[kv.Timestamp]struct{}
+}
+
+// setWaiting records whether the call with startTS waits.
+func (t *commitQueueTable) setWaiting(startTS kv.Timestamp, isWaiting bool) {
+	shard := &t.shards[startTS%queueShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if !isWaiting {
+		delete(shard.waitingCalls, startTS)
+		return
+	}
+	if shard.waitingCalls == nil {
+		shard.waitingCalls = make(map[kv.Timestamp]struct{})
+	}
+	shard.waitingCalls[startTS] = struct{}{}
+}
+
+func (t *commitQueueTable) isWaiting(startTS kv.Timestamp) bool {
+	shard := &t.shards[startTS%queueShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	_, isWaiting := shard.waitingCalls[startTS]
+	return isWaiting
 }
 
 // joinQueue returns isLeader if c must run a round now, and otherwise whether c waits in the queue for a signal.
@@ -71,7 +99,7 @@ func (t *commitQueueTable) joinQueue(c *operationsCall) (isLeader, isQueued bool
 
 // takeCalls moves the first waiting calls with the queued key of calls[0] to calls, up to maxRoundCallCount and maxRoundSize.
 // The caller has the turn: takeCalls would otherwise create an entry of queues that no round removes.
-func (t *commitQueueTable) takeCalls(calls []*operationsCall) []*operationsCall {
+func (t *commitQueueTable) takeCalls(calls []*operationsCall) (_ []*operationsCall, remainingCount int) {
 	leader := calls[0]
 	shard := &t.shards[leader.queuedHash%queueShardCount]
 	shard.mutex.Lock()
@@ -87,7 +115,7 @@ func (t *commitQueueTable) takeCalls(calls []*operationsCall) []*operationsCall 
 	}
 	calls = append(calls, queue[:count]...)
 	shard.queues[leader.queuedHash] = slices.Delete(queue, 0, count)
-	return calls
+	return calls, len(queue) - count
 }
 
 // finishRound returns the call that runs the next round of hash, or nil.
@@ -115,6 +143,8 @@ type commitRound struct {
 	hasTurn  bool                  // No other round of key may start.
 	previous *proposedRound        // The round whose latch this one shares, or nil.
 	value    batch.Value           // Of key, after commits.
+	// backlogCount is the number of calls in the queue that the reservation still serves, in later rounds.
+	backlogCount int
 }
 
 // proposedRound is the result of a round whose command is not applied yet. It is immutable.
@@ -126,35 +156,48 @@ type proposedRound struct {
 
 // commitInQueue commits c, which has a queued key, in a round. Its wait is that of earlier rounds, each of which is bounded.
 func (c *operationsCall) commitInQueue() error {
-	if isLeader, isQueued := c.commitQueues.joinQueue(c); !isLeader {
+	isLeader, isQueued := c.commitQueues.joinQueue(c)
+	if !isLeader {
 		if c.ranks.RecordContention(c.queuedHash); !isQueued {
 			return errHotKeyBusy
 		}
+		c.commitQueues.setWaiting(c.request.StartTs, true)
+		defer c.commitQueues.setWaiting(c.request.StartTs, false)
 		c.load.AddExemptRequests(1) // The wait for a hot key is no sign of overload.
 		isLeader = <-c.leaderSignal
 		if c.load.AddExemptRequests(-1); !isLeader {
 			return c.roundError
 		}
 	}
-	r := &c.round
-	*r = commitRound{store: c.store, key: c.getQueuedKey(), hash: c.queuedHash, calls: append(c.callArray[:0], c), commits: c.commitArray[:0], hasTurn: true}
+	r := &c.round // The previous round may have set owner and backlogCount.
+	r.store, r.key, r.hash, r.hasTurn = c.store, c.getQueuedKey(), c.queuedHash, true
+	r.calls, r.commits = append(c.callArray[:0], c), c.commitArray[:0]
 	err := r.executeCalls()
-	if errors.Is(err, errQueuedKeyBusy) && r.reserveKey() {
-		err = r.executeCalls()
+	if errors.Is(err, errQueuedKeyBusy) {
+		c.commitQueues.setWaiting(c.request.StartTs, true)
+		defer c.commitQueues.setWaiting(c.request.StartTs, false)
+		if err = r.reserveKey(); err == nil {
+			err = r.executeCalls()
+		}
 	}
 	r.finishTurn()
 	r.finishCalls(err)
 	return c.roundError
 }
 
-// finishTurn releases the reservation, and starts the next round unless it has done so before.
+// finishTurn starts the next round unless it has done so before. That round inherits the reservation if backlogCount is positive.
 func (r *commitRound) finishTurn() {
-	r.releaseReservations([][]byte{r.key}, r.owner)
-	if r.owner = 0; !r.hasTurn {
+	owner, hasTurn := r.owner, r.hasTurn
+	r.owner, r.hasTurn = 0, false
+	if !hasTurn || r.backlogCount <= 0 {
+		r.releaseReservations([][]byte{r.key}, owner)
+		owner = 0
+	}
+	if !hasTurn {
 		return
 	}
-	r.hasTurn = false
-	if leader := r.commitQueues.finishRound(r.hash); leader != nil {
+	if leader := r.commitQueues.finishRound(r.hash); leader != nil { // The queue has at least backlogCount calls.
+		leader.round.owner, leader.round.backlogCount = owner, r.backlogCount-1
 		leader.leaderSignal <- true
 	}
 }
@@ -172,7 +215,9 @@ func (r *commitRound) shareLatch(view *rangeView, guard *latchGuard) {
 // executeCalls adds the waiting calls to the round if it still has the turn, and replicates those that succeed.
 func (r *commitRound) executeCalls() error {
 	if r.hasTurn {
-		r.calls = r.commitQueues.takeCalls(r.calls)
+		previousCount, remainingCount := len(r.calls), 0
+		r.calls, remainingCount = r.commitQueues.takeCalls(r.calls)
+		r.backlogCount = min(r.backlogCount-(len(r.calls)-previousCount), remainingCount)
 	}
 	keys := slices.Clip(r.calls[0].keys)
 	for _, c := range r.calls[1:] {
@@ -193,16 +238,28 @@ func (r *commitRound) executeCalls() error {
 	}
 }
 
-// reserveKey waits, as a transaction would, for the round's turn on a hot key. The calls hold locks in other ranges meanwhile. Only a
-// hot key is never the secondary of such a call, so a wait for any other could be part of a cycle.
-func (r *commitRound) reserveKey() (isReserved bool) {
+// reserveKey waits for the round's turn on a hot key. The calls hold locks in other ranges meanwhile. Only a
+// hot key is never the secondary of such a call, so a wait for any other could be part of a cycle. It returns errKeyContended
+// for such a key, errQueuedKeyBusy without a reservation, and CODE_TOO_LARGE for a value that no round accepts.
+func (r *commitRound) reserveKey() error {
 	if r.ranks.RecordContention(r.hash); r.ranks.GetRank(r.hash) == 0 {
-		return false
+		return errKeyContended
 	}
-	r.owner = r.calls[0].request.StartTs
-	request := &pb.ReserveKeysRequest{Keys: [][]byte{r.key}, Owner: r.owner, Priority: r.owner, TtlMs: kv.ConvertToMilliseconds(roundReservationTTL)}
+	r.owner, r.backlogCount = cmp.Or(r.owner, r.calls[0].request.StartTs), 0
+	request := &pb.ReserveKeysRequest{
+		Keys: [][]byte{r.key}, HomeKey: r.key, Owner: r.owner, Priority: r.owner, TtlMs: kv.ConvertToMilliseconds(roundReservationTTL),
+	}
+	for _, c := range r.calls {
+		request.Priority = min(request.Priority, cmp.Or(c.request.Priority, c.request.StartTs))
+	}
 	response := new(pb.ReserveKeysResponse)
-	return r.ReserveKeys(r.getCallContext(), request, response) == nil && response.Status == pb.ReserveStatus_RESERVE_STATUS_GRANTED
+	if err := r.ReserveKeys(r.getCallContext(), request, response); kv.HasCode(err, pb.Code_CODE_TOO_LARGE) {
+		return err
+	} else if err != nil || response.Status != pb.ReserveStatus_RESERVE_STATUS_GRANTED {
+		return errQueuedKeyBusy
+	}
+	r.backlogCount = maxRoundCallCount + maxQueuedCallCount // executeCalls lowers it to the length of the queue.
+	return nil
 }
 
 // evaluateCalls is the evaluator of the round. It sets the roundError of each call that it rejects.
@@ -265,12 +322,11 @@ func (c *operationsCall) claimKeys(usedKeys map[string]bool) (areNew bool) {
 
 // finishCalls sets the result of each call from err, the result of the round, and wakes the calls after the first.
 func (r *commitRound) finishCalls(err error) {
-	rank, commitCount := r.ranks.GetRank(r.hash), 0
 	if errors.Is(err, errQueuedKeyBusy) {
-		if err = errHotKeyBusy; rank == 0 {
-			err = errKeyContended
-		}
+		r.ranks.RecordContention(r.hash) // The key stays hot although its rounds are rare.
+		err = errHotKeyBusy
 	}
+	rank, commitCount := r.ranks.GetRank(r.hash), 0
 	for index, c := range r.calls {
 		switch {
 		case err != nil: // A rejected call is in no command, but an unknown outcome is a safe result for it too.

@@ -141,6 +141,7 @@ func (m *OperationsRequest) CloneVT() *OperationsRequest {
 	r.LockTtlMs = m.LockTtlMs
 	r.IsFirstStep = m.IsFirstStep
 	r.QueuedOperationNumber = m.QueuedOperationNumber
+	r.Priority = m.Priority
 	r.ReservationOwner = m.ReservationOwner
 	r.HasHotPartner = m.HasHotPartner
 	if rhs := m.PrimaryKey; rhs != nil {
@@ -595,6 +596,9 @@ func (this *OperationsRequest) EqualVT(that *OperationsRequest) bool {
 		}
 	}
 	if this.HasHotPartner != that.HasHotPartner {
+		return false
+	}
+	if this.Priority != that.Priority {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1221,6 +1225,14 @@ func (m *OperationsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Priority != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Priority))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.HasHotPartner {
 		i--
@@ -1988,6 +2000,9 @@ func (m *OperationsRequest) SizeVT() (n int) {
 	}
 	if m.HasHotPartner {
 		n += 3
+	}
+	if m.Priority != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3299,6 +3314,16 @@ func (m *OperationsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasHotPartner = bool(v != 0)
+		case 325:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
+			}
+			m.Priority = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Priority = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5585,6 +5610,16 @@ func (m *OperationsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasHotPartner = bool(v != 0)
+		case 325:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
+			}
+			m.Priority = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Priority = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,8 @@ type revertSummary struct {
 	DeletedCount         int  `json:"deleted_count"`
 	WrittenSinceCount    int  `json:"written_since_count"`
 	AlreadyRestoredCount int  `json:"already_restored_count"`
+	// KeptWithGroupCount counts the keys that stay because of another key of their group, or because of its size.
+	KeptWithGroupCount int `json:"kept_with_group_count"`
 }
 
 type revertCommand struct {
@@ -36,6 +38,7 @@ type revertCommand struct {
 	After        timestampFlag `required:"" env:"-" placeholder:"TS" help:"Timestamp or time to return to. Later writes are undone."`
 	Until        timestampFlag `required:"" env:"-" placeholder:"TS" help:"Timestamp or time of the last write to undo."`
 	DryRun       bool          `help:"Write nothing, and list every key."`
+	AllowPartial bool          `env:"-" help:"Revert each key by itself, even if that undoes only part of a transaction."`
 	RetryTimeout time.Duration `default:"2m" help:"Time without progress after which the command fails."`
 	connectionFlags
 	outputFlags
@@ -50,19 +53,21 @@ func (c *revertCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--retry-timeout is %s: expected a positive duration", c.RetryTimeout)
 	}
 	summary, output := revertSummary{IsDryRun: c.DryRun}, bufio.NewWriterSize(os.Stdout, 64<<10)
-	err = c.runSession(ctx, func(session *admin.Session) error {
-		return revert.RevertWindow(ctx, session, revert.Options{
-			StartKey: start, EndKey: end, AfterTS: c.After.value, UntilTS: c.Until.value,
-			IsDryRun: c.DryRun, RetryTimeout: c.RetryTimeout,
-			ReportOutcomes: func(outcomes []revert.Outcome) error {
-				for _, outcome := range outcomes {
-					summary.countAction(outcome.Action)
-					c.printOutcome(output, outcome)
-				}
-				return output.Flush()
-			},
-		})
-	})
+	options := revert.Options{
+		StartKey: start, EndKey: end, AfterTS: c.After.value, UntilTS: c.Until.value, ReportRepetition: printRepetition,
+		AllowsPartialTransactions: c.AllowPartial, IsDryRun: c.DryRun, RetryTimeout: c.RetryTimeout,
+		ReportOutcomes: func(outcomes []revert.Outcome) error {
+			for _, outcome := range outcomes {
+				summary.countAction(outcome.Action)
+				c.printOutcome(output, outcome)
+			}
+			return output.Flush()
+		},
+	}
+	if c.After.relativeText != "" || c.Until.relativeText != "" {
+		options.RelativeWindow = c.After.describeArgument() + "," + c.Until.describeArgument()
+	}
+	err = c.runSession(ctx, func(session *admin.Session) error { return revert.RevertWindow(ctx, session, options) })
 	switch {
 	case errors.Is(err, revert.ErrNoProgress):
 		return fmt.Errorf("%w within --retry-timeout (%s): check `perkv status`, and run the same command again to continue", err, c.RetryTimeout)
@@ -72,16 +77,29 @@ func (c *revertCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w: for an earlier state, restore a backup into another cluster with `perkv restore --at`", err)
 	case err != nil:
 		return err
-	case c.JSON:
-		return json.NewEncoder(os.Stdout).Encode(summary)
 	}
+	if err := c.printSummary(summary); err != nil {
+		return err
+	}
+	if leftCount := summary.WrittenSinceCount + summary.KeptWithGroupCount; leftCount > 0 && !c.AllowPartial {
+		return negativeAnswerError{fmt.Errorf("%d listed keys keep the window's writes, because their transactions cannot be undone whole: "+
+			"widen the span for %s, and repair the others, or pass --allow-partial if the keys are independent", leftCount, revert.ActionGroupOutsideSpan)}
+	}
+	return nil
+}
+
+func printRepetition(holdName string, afterTS, untilTS client.Timestamp) {
+	fmt.Fprintf(errorOutput, "perkv: repeating the window of this command's first run, after %s until %s: for another window, pass absolute times, "+
+		"or run `perkv snapshot release %s`\n", formatTimestamp(uint64(afterTS)), formatTimestamp(uint64(untilTS)), holdName)
+}
+
+func (c *revertCommand) printSummary(summary revertSummary) error {
 	verbs := "Restored %d keys and deleted %d."
 	if c.DryRun {
 		verbs = "Dry run: would restore %d keys and delete %d."
 	}
-	_, err = fmt.Printf(verbs+" Left %d that were written since, and %d that already have their earlier value.\n",
-		summary.RestoredCount, summary.DeletedCount, summary.WrittenSinceCount, summary.AlreadyRestoredCount)
-	return err
+	return c.printLine(summary, verbs+" Left %d that were written since, %d with their groups, and %d that were already restored.",
+		summary.RestoredCount, summary.DeletedCount, summary.WrittenSinceCount, summary.KeptWithGroupCount, summary.AlreadyRestoredCount)
 }
 
 func (s *revertSummary) countAction(action revert.Action) {
@@ -94,6 +112,8 @@ func (s *revertSummary) countAction(action revert.Action) {
 		s.WrittenSinceCount++
 	case revert.ActionAlreadyRestored:
 		s.AlreadyRestoredCount++
+	case revert.ActionGroupWrittenSince, revert.ActionGroupOutsideSpan, revert.ActionGroupTooLarge:
+		s.KeptWithGroupCount++
 	}
 }
 

@@ -27,6 +27,8 @@ var (
 type timestampFlag struct {
 	value client.Timestamp
 	isSet bool
+	// relativeText is the argument if value depends on the current time, and otherwise "".
+	relativeText string
 }
 
 func (f *timestampFlag) Decode(ctx *kong.DecodeContext) error {
@@ -34,9 +36,18 @@ func (f *timestampFlag) Decode(ctx *kong.DecodeContext) error {
 	if err != nil {
 		return err
 	}
-	f.value, err = parseTimestamp(text, time.Now())
-	f.isSet = true
+	currentTime := time.Now()
+	value, err := parseTimestamp(text, currentTime)
+	*f = timestampFlag{value: value, isSet: true}
+	if laterValue, _ := parseTimestamp(text, currentTime.Add(time.Second)); laterValue != value {
+		f.relativeText = strings.TrimSpace(text)
+	}
 	return err
+}
+
+// describeArgument returns a text that is the same in each run of a command.
+func (f timestampFlag) describeArgument() string {
+	return cmp.Or(f.relativeText, strconv.FormatUint(uint64(f.value), 10))
 }
 
 // parseTimestamp accepts a timestamp, a time with its zone, "now", and a duration before currentTime such as "10m ago". It rejects a time

@@ -9,6 +9,8 @@ import "slices"
 type Revert struct {
 	AfterTS uint64 `json:"after_ts,string"`
 	UntilTS uint64 `json:"until_ts,string"`
+	// IsAtomic promises that the revert undoes each transaction of the window entirely or not at all.
+	IsAtomic bool `json:"is_atomic,omitempty"`
 }
 
 func (c *checker) checkReverts() {
@@ -16,6 +18,9 @@ func (c *checker) checkReverts() {
 		if record.IsFinal {
 			c.checkReportedKeys(record)
 			continue
+		}
+		if record.Revert.IsAtomic {
+			c.checkWholeTransactions(record)
 		}
 		for _, key := range record.Keys {
 			history := c.getKeyHistory(key)
@@ -29,17 +34,40 @@ func (c *checker) checkReverts() {
 	}
 }
 
-// checkReportedKeys requires each key whose values at the ends of the window are known to differ.
+// checkWholeTransactions requires that record writes every changed key of each transaction of which it writes one.
+func (c *checker) checkWholeTransactions(record *Record) {
+	listVersions := func(history *keyHistory) []version {
+		return history.versions[history.findVersionIndex(record.Revert.AfterTS)+1 : history.findVersionIndex(record.Revert.UntilTS)+1]
+	}
+	revertedWriters := map[*write]bool{}
+	for _, key := range record.Keys {
+		for _, reverted := range listVersions(c.getKeyHistory(key)) {
+			revertedWriters[reverted.writer] = !reverted.writer.isInferred
+		}
+	}
+	for key, history := range c.keys {
+		for _, kept := range listVersions(history) {
+			if revertedWriters[kept.writer] && history.isChangedIn(record.Revert) && !slices.Contains(record.Keys, key) {
+				c.reportViolation(PromiseSnapshot, "the revert of %+v at ts=%d undoes %v without its key=%q", *record.Revert, record.Timestamp, kept.writer, key)
+			}
+		}
+	}
+}
+
+// isChangedIn reports whether the key's values at the ends of window are known to differ.
+func (h *keyHistory) isChangedIn(window *Revert) bool {
+	before, after := h.getState(window.AfterTS), h.getState(window.UntilTS)
+	return !before.isUnknown && !after.isUnknown && before.value != after.value &&
+		!slices.ContainsFunc(h.writes, func(w keyWrite) bool { return w.isInferred })
+}
+
+// checkReportedKeys requires each key that the window has changed.
 func (c *checker) checkReportedKeys(record *Record) {
 	c.result.RevertedKeyCount += len(record.Keys)
 	for _, key := range c.listCoveredKeys(record) {
-		history := c.keys[key]
-		isInferred := func(w keyWrite) bool { return w.isInferred }
-		before, after := history.getState(record.Revert.AfterTS), history.getState(record.Revert.UntilTS)
-		if !before.isUnknown && !after.isUnknown && before.value != after.value && !slices.Contains(record.Keys, key) &&
-			!slices.ContainsFunc(history.writes, isInferred) {
+		if history := c.keys[key]; history.isChangedIn(record.Revert) && !slices.Contains(record.Keys, key) {
 			c.reportViolation(PromiseSnapshot, "the revert of %+v omits key=%q, which the window has changed from %v to %v",
-				*record.Revert, key, before.value, after.value)
+				*record.Revert, key, history.getState(record.Revert.AfterTS).value, history.getState(record.Revert.UntilTS).value)
 		}
 	}
 }

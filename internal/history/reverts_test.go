@@ -25,3 +25,13 @@ func TestPlantedRevertBugsAreDetected(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialRevertOfATransactionIsDetected(t *testing.T) {
+	record := Record{
+		Kind: KindRevert, InvokeTime: 92, ReturnTime: 92, Timestamp: 40, Keys: []Key{"z"}, Scan: &Scan{},
+		Revert: &Revert{AfterTS: 5, UntilTS: 15, IsAtomic: true},
+	}
+	if err := Check(append(newFeedHistory(), record), testOptions).GetError(); err == nil || !strings.Contains(err.Error(), "without its key") {
+		t.Errorf("the violations are %v: expected one about the keys a and b", err)
+	}
+}

@@ -94,6 +94,7 @@ func TestRevertUndoesOnlyTheWindowInTheSpan(t *testing.T) {
 
 				options := revert.Options{
 					StartKey: []byte("created"), EndKey: []byte("z"), AfterTS: afterTS, UntilTS: untilTS, MemoryLimit: memoryLimit,
+					AllowsPartialTransactions: true,
 				}
 				firstLines := []string{"created deleted", "deleted restored", "empty restored", "later written-since",
 					"returned already-restored", "rewritten written-since", "twice restored"}
@@ -131,6 +132,7 @@ func TestRevertOverwritesNoConcurrentWriteDuringAFailover(t *testing.T) {
 			badWrites = append(badWrites, client.AddInt64(formatKey(index), badValue))
 		}
 		options := revert.Options{AfterTS: f.executeBatch(initialWrites...), UntilTS: f.executeBatch(badWrites...), MemoryLimit: 4 << 10}
+		options.AllowsPartialTransactions = true
 		leader, err := f.cluster.FindRangeLeader(f.Context(), formatKey(keyCount-1))
 		f.requireSuccess(err)
 
@@ -183,7 +185,7 @@ func TestRevertHoldsItsWindowAndRejectsAnExpiredOne(t *testing.T) {
 	runFixture(t, &pb.ClusterSettings{GcRetentionMs: uint64(retention.Milliseconds())}, func(f *fixture) {
 		options := revert.Options{
 			AfterTS: f.executeBatch(setValue("a", "0"), setValue("b", "0")), UntilTS: f.executeBatch(setValue("a", "1"), setValue("b", "1")),
-			MemoryLimit: 1,
+			MemoryLimit: 1, AllowsPartialTransactions: true,
 			ReportOutcomes: func([]revert.Outcome) error {
 				time.Sleep(5 * retention)
 				return nil

@@ -9,7 +9,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 )
 
-const changedKeyOverhead = 192 // The memory of a changedKey and its map entry.
+const changedKeyOverhead = 208 // The memory of a changedKey and its map entry.
 
 var errMemoryLimit = errors.New("the changes exceed the memory limit")
 
@@ -19,74 +19,75 @@ type changedKey struct {
 	valueBefore, valueAfter, laterValue []byte
 	firstTS, lastTS                     kv.Timestamp // Of the key's versions in the window.
 	laterTS                             kv.Timestamp // Of laterValue, the newest known version after the window, or 0.
+	firstLaterTS                        kv.Timestamp // Of the oldest version after the window, or 0.
+	isFirstLaterRestoring               bool         // The version at firstLaterTS has valueBefore.
 }
 
 func isSameValue(left, right []byte) bool {
 	return (left == nil) == (right == nil) && bytes.Equal(left, right)
 }
 
-func (k *changedKey) getOutcome() Outcome {
-	outcome := Outcome{Key: k.key, ValueBefore: k.valueBefore, ValueAfter: k.valueAfter, CurrentValue: k.valueAfter}
-	switch {
-	case k.laterTS == 0 && k.valueBefore == nil:
-		outcome.Action = ActionDeleted
-	case k.laterTS == 0:
-		outcome.Action = ActionRestored
-	case isSameValue(k.laterValue, k.valueBefore):
-		outcome.Action, outcome.CurrentValue = ActionAlreadyRestored, k.laterValue
-	default:
-		outcome.Action, outcome.CurrentValue = ActionWrittenSince, k.laterValue
+func compareKeys(left, right *changedKey) int { return bytes.Compare(left.key, right.key) }
+
+// isUnchanged reports whether the key has the same value at both ends of the window.
+func (k *changedKey) isUnchanged() bool { return isSameValue(k.valueBefore, k.valueAfter) }
+
+func (k *changedKey) isWrittenSince() bool { return k.laterTS != 0 }
+
+func (k *changedKey) getCurrentValue() []byte {
+	if k.isWrittenSince() {
+		return k.laterValue
 	}
-	return outcome
+	return k.valueAfter
 }
 
-// recordLaterChange applies a change after the window to its element of the sorted keys, if it has one.
-func recordLaterChange(keys []*changedKey, change *kv.Change) {
-	index, isFound := slices.BinarySearchFunc(keys, change.Key, func(k *changedKey, key []byte) int { return bytes.Compare(k.key, key) })
-	if isFound && change.CommitTS > keys[index].laterTS {
-		keys[index].laterTS, keys[index].laterValue = change.CommitTS, bytes.Clone(change.Value)
+// getWriteSize returns the key's share of the size of the transaction that restores it.
+func (k *changedKey) getWriteSize() int { return len(k.key) + len(k.valueBefore) }
+
+func (k *changedKey) getMemorySize() int {
+	return changedKeyOverhead + 2*len(k.key) + len(k.valueBefore) + len(k.valueAfter)
+}
+
+// recordLaterChange applies a change after the window. Changes may arrive in any order, and repeatedly.
+func (k *changedKey) recordLaterChange(change *kv.Change) {
+	if k.firstLaterTS == 0 || change.CommitTS < k.firstLaterTS {
+		k.firstLaterTS, k.isFirstLaterRestoring = change.CommitTS, isSameValue(change.Value, k.valueBefore)
+	}
+	if change.CommitTS > k.laterTS {
+		k.laterTS, k.laterValue = change.CommitTS, bytes.Clone(change.Value)
 	}
 }
 
 // windowChanges collects the changes of the window, which arrive in no order.
 type windowChanges struct {
-	keys              map[string]*changedKey
-	size, memoryLimit int
+	keys map[string]*changedKey
+	size int
 }
 
-func newWindowChanges(memoryLimit int) *windowChanges {
-	return &windowChanges{keys: map[string]*changedKey{}, memoryLimit: memoryLimit}
-}
+func newWindowChanges() *windowChanges { return &windowChanges{keys: map[string]*changedKey{}} }
 
-// addChange returns errMemoryLimit only if there are two keys or more. It ignores the marker of a restore, whose earlier value would
-// make a finished restore an unfinished one.
-func (w *windowChanges) addChange(change *kv.Change) error {
-	if kv.IsRestoreMarker(change.Key) {
-		return nil
-	}
+// addChange returns the summary of the change's key.
+func (w *windowChanges) addChange(change *kv.Change) *changedKey {
 	k := w.keys[string(change.Key)]
 	if k == nil {
 		k = &changedKey{key: bytes.Clone(change.Key), firstTS: ^kv.Timestamp(0)}
 		w.keys[string(change.Key)] = k
-		w.size += changedKeyOverhead + 2*len(change.Key)
+	} else {
+		w.size -= k.getMemorySize()
 	}
-	w.size -= len(k.valueBefore) + len(k.valueAfter)
 	if change.CommitTS < k.firstTS {
 		k.firstTS, k.valueBefore = change.CommitTS, bytes.Clone(change.PreviousValue)
 	}
 	if change.CommitTS > k.lastTS {
 		k.lastTS, k.valueAfter = change.CommitTS, bytes.Clone(change.Value)
 	}
-	w.size += len(k.valueBefore) + len(k.valueAfter)
-	if w.size > w.memoryLimit && len(w.keys) > 1 {
-		return errMemoryLimit
-	}
-	return nil
+	w.size += k.getMemorySize()
+	return k
 }
 
 // takeSortedKeys empties w.
 func (w *windowChanges) takeSortedKeys() []*changedKey {
-	keys := slices.SortedFunc(maps.Values(w.keys), func(left, right *changedKey) int { return bytes.Compare(left.key, right.key) })
+	keys := slices.SortedFunc(maps.Values(w.keys), compareKeys)
 	w.keys = nil
 	return keys
 }
@@ -95,9 +96,4 @@ func (w *windowChanges) takeSortedKeys() []*changedKey {
 func (w *windowChanges) takeMedianKey() []byte {
 	keys := w.takeSortedKeys()
 	return keys[len(keys)/2].key
-}
-
-// takeChangedKeys empties w, and returns the keys whose value at the end of the window differs from that at its start.
-func (w *windowChanges) takeChangedKeys() []*changedKey {
-	return slices.DeleteFunc(w.takeSortedKeys(), func(k *changedKey) bool { return isSameValue(k.valueBefore, k.valueAfter) })
 }

@@ -48,7 +48,7 @@ func (w *worker) auditRevert() error {
 	})
 	err := retryCall(func(ctx context.Context) error {
 		_, err := w.runCommand(ctx, "revert", string(w.getRevertKey(0)), string(w.getRevertKey(revertKeyCount)),
-			"--after", afterTS, "--until", untilTS, "--endpoints", w.endpointList)
+			"--after", afterTS, "--until", untilTS, "--allow-partial", "--endpoints", w.endpointList)
 		return err
 	})
 	if racer.Wait(); err != nil || laterErr != nil {

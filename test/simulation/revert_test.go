@@ -25,6 +25,7 @@ func (s *simulation) revertWindows(ctx context.Context) {
 		}
 		startIndex := random.IntN(s.keyCount) * random.IntN(2)
 		options := revert.Options{AfterTS: client.Timestamp(afterTS), UntilTS: client.Timestamp(untilTS), MemoryLimit: drawElement(random, 0, 2<<10)}
+		options.AllowsPartialTransactions = random.IntN(2) == 0
 		if err := s.drivers[0].RevertWindow(ctx, s.cluster.Admin, startIndex, startIndex+1+random.IntN(s.keyCount-startIndex), options); err != nil {
 			s.t.Errorf("revert: %v", err)
 		}

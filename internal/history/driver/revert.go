@@ -28,7 +28,7 @@ func (d *Driver) RevertWindow(ctx context.Context, shared *connection.Connection
 	run := &revertRun{Driver: d, transactions: map[string]*client.Transaction{}, summary: history.Record{
 		Kind: history.KindRevert, InvokeTime: d.recorder.GetTime(),
 		Scan:   &history.Scan{StartKey: history.Key(options.StartKey), EndKey: history.Key(options.EndKey)},
-		Revert: &history.Revert{AfterTS: uint64(options.AfterTS), UntilTS: uint64(options.UntilTS)},
+		Revert: &history.Revert{AfterTS: uint64(options.AfterTS), UntilTS: uint64(options.UntilTS), IsAtomic: !options.AllowsPartialTransactions},
 	}}
 	options.RetryTimeout, options.ObserveAttempt = d.config.CallTimeout, run.recordAttempt
 	options.ReportOutcomes = func(outcomes []revert.Outcome) error {
@@ -70,10 +70,9 @@ func (r *revertRun) recordAttempt(transaction *client.Transaction, outcomes []re
 			r.recorder.Append(read)
 		}
 		operation := history.Operation{Kind: history.OperationSet, Key: key, Value: convertValue(outcome.ValueBefore)}
-		switch outcome.Action {
-		case revert.ActionDeleted:
+		if outcome.Action == revert.ActionDeleted {
 			operation.Kind = history.OperationDelete
-		case revert.ActionWrittenSince, revert.ActionAlreadyRestored:
+		} else if outcome.Action != revert.ActionRestored {
 			continue
 		}
 		operations, attempt.Keys = append(operations, operation), append(attempt.Keys, key)

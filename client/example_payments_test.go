@@ -176,7 +176,8 @@ func ExampleInsertSequencedValue() {
 	lastOfDay, err := db.ExecuteBatch(ctx)
 	exitOnError(err)
 	ts := lastOfDay.CommitTS // A real report uses client.NewTimestamp(midnight).
-	exitOnError(db.CreateHold(ctx, "end-of-day", ts, 6*time.Hour))
+	holdName := "end-of-day/" + ts.GetTime().Format(time.DateOnly)
+	exitOnError(db.CreateHold(ctx, holdName, ts, 6*time.Hour))
 
 	exitOnError(depositFunds(ctx, db, "ada", 500)) // On the next day.
 	snapshot, err := db.OpenSnapshotAt(ctx, ts)
@@ -185,7 +186,7 @@ func ExampleInsertSequencedValue() {
 	statement, err := formatStatement(ctx, snapshot, "ada")
 	exitOnError(err)
 	fmt.Print(statement)
-	exitOnError(db.DeleteHold(ctx, "end-of-day"))
+	exitOnError(db.DeleteHold(ctx, holdName))
 	// Output:
 	// #1: 100 deposit, balance 100
 	// #2: -70 to grace, balance 30

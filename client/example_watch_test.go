@@ -19,7 +19,7 @@ func ExampleClient_WatchChanges() {
 
 	snapshot, err := db.OpenSnapshot(ctx)
 	exitOnError(err)
-	cursor := snapshot.GetTimestamp() // An application stores it together with its results.
+	cursor, clusterID := snapshot.GetTimestamp(), db.GetClusterID() // An application stores both together with its results.
 	snapshot.Close()
 
 	for _, payee := range []string{"bob", "carol"} {
@@ -28,7 +28,7 @@ func ExampleClient_WatchChanges() {
 		exitOnError(err)
 
 		// Without Until, the loop runs until ctx ends.
-		options := client.WatchOptions{After: cursor, Until: result.CommitTS, HoldName: "fraud", HoldTTL: 24 * time.Hour}
+		options := client.WatchOptions{After: cursor, ClusterID: clusterID, Until: result.CommitTS, HoldName: "fraud", HoldTTL: 24 * time.Hour}
 		for batch, err := range db.WatchChanges(ctx, []byte("ledger/"), []byte("ledger0"), options) {
 			exitOnError(err)
 			for _, change := range batch.Changes {

@@ -40,7 +40,8 @@ type WatchOptions struct {
 	IncludePreviousValue bool
 	// HoldName, if set, names a hold that keeps the consumer's cursor readable, and requires HoldTTL. The hold starts at
 	// After, and moves to the ResolvedTS of a batch only once the loop body has finished with it and continues. It expires
-	// HoldTTL after the feed last ran. Each consumer needs its own name.
+	// HoldTTL after the feed last ran. A later CreateHold or DeleteHold of that name lasts until the feed reads again. Each
+	// consumer needs its own name.
 	HoldName string
 	HoldTTL  time.Duration
 }
@@ -50,50 +51,62 @@ var errWatchStopped = errors.New("the consumer has stopped")
 
 // WatchChanges streams the committed changes of [start, end); an empty end is unbounded. It ends after a batch whose
 // ResolvedTS is options.Until, or with an error, such as that of ctx. A cursor below the GC safe point yields
-// ErrSnapshotTooOld, never a gap. "Now" is the start of the iteration.
+// ErrSnapshotTooOld, never a gap. The feed waits through an outage, but ends with ErrUnavailable once a promotion has replaced
+// its cluster. "Now" is the start of the iteration.
 //
 // It reads nothing while the loop body runs. A backlog of over 32 MiB is sorted in a temporary file.
 func (c *Client) WatchChanges(ctx context.Context, start, end []byte, options WatchOptions) iter.Seq2[ChangeBatch, error] {
 	start, end = cloneKeyValue(start, end)
 	return func(yield func(ChangeBatch, error) bool) {
-		err := c.watchChanges(ctx, start, end, options, func(batch ChangeBatch) bool { return yield(batch, nil) })
+		if err := cmp.Or(c.checkOpen(), validateWatch(start, end, options), c.checkCursorCluster(options)); err != nil {
+			yield(ChangeBatch{}, err)
+			return
+		}
+		config := feed.Config{
+			StartKey: start, EndKey: end, IncludesPreviousValue: options.IncludePreviousValue, ConsumerName: options.HoldName,
+			Monitor: feed.GetMonitor(ctx),
+		}
+		err := config.Monitor.RunFeed(ctx, c.connection.Meta, func(ctx context.Context) error {
+			return c.watchChanges(ctx, config, options, func(batch ChangeBatch) bool { return yield(batch, nil) })
+		})
+		if _, isClassified := errors.AsType[*classifiedError](err); !isClassified {
+			err = convertError(err)
+		}
 		if err != nil && !errors.Is(err, errWatchStopped) {
 			yield(ChangeBatch{}, err)
 		}
 	}
 }
 
-func (c *Client) watchChanges(ctx context.Context, start, end []byte, options WatchOptions, yield func(ChangeBatch) bool) error {
-	if err := cmp.Or(c.checkOpen(), validateWatch(start, end, options), c.checkCursorCluster(options)); err != nil {
+func (c *Client) watchChanges(ctx context.Context, config feed.Config, options WatchOptions, yield func(ChangeBatch) bool) error {
+	changeFeed, err := feed.NewFeed(c.connection.Router, c.connection.Meta, config)
+	if err != nil {
 		return err
 	}
-	changeFeed, err := feed.NewFeed(c.connection.Router, c.connection.Meta, feed.Config{
-		StartKey: start, EndKey: end, IncludesPreviousValue: options.IncludePreviousValue, ConsumerName: options.HoldName,
-	})
-	if err != nil {
-		return convertError(err)
-	}
+	config.Monitor.BeginMetaCall()
 	afterTS, err := c.selectWatchStart(ctx, options)
+	config.Monitor.EndMetaCall()
 	if err != nil {
 		return err
 	}
 	var hold *watchHold
 	if options.HoldName != "" {
-		hold, err = c.startWatchHold(ctx, options.HoldName, afterTS, options.HoldTTL)
+		hold, err = c.startWatchHold(ctx, config.Monitor, options, afterTS)
 		if err != nil {
 			return err
 		}
 		defer hold.stopUpdates()
 	}
-	return convertError(changeFeed.Watch(ctx, kv.Timestamp(afterTS), kv.Timestamp(options.Until), func(batch feed.Batch) error {
-		if err := c.checkOpen(); err != nil {
+	return changeFeed.Watch(ctx, kv.Timestamp(afterTS), kv.Timestamp(options.Until), func(batch feed.Batch) error {
+		if err := cmp.Or(c.checkOpen(), hold.beginBatch(ctx)); err != nil {
 			return err
 		}
-		if !hold.runConsumer(batch.ResolvedTS, func() bool { return yield(convertChangeBatch(batch)) }) {
+		if !yield(convertChangeBatch(batch)) {
 			return errWatchStopped
 		}
+		hold.endBatch(batch.ResolvedTS)
 		return nil
-	}))
+	})
 }
 
 func validateWatch(start, end []byte, options WatchOptions) error {

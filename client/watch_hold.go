@@ -3,76 +3,116 @@ package client
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/feed"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
-)
-
-const (
-	// The hold of a feed is updated watchHoldUpdatesPerTTL times in its TTL, within these bounds.
-	watchHoldUpdatesPerTTL                     = 8
-	minWatchHoldInterval, maxWatchHoldInterval = 50 * time.Millisecond, 5 * time.Second
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // watchHold moves the named hold of a change feed in the background. The hold is renewed while the feed reads, and not
 // while the consumer stalls on a batch, which could otherwise stop GC forever.
+//
+// Meta orders the changes of a hold by their request timestamps. That of each update was issued while the feed was reading, so the
+// update cannot undo a CreateHold or DeleteHold that the consumer has called since.
 type watchHold struct {
-	client *Client
-	name   string
-	ttl    time.Duration // It includes one update interval, so that the hold outlasts the last activity by HoldTTL.
+	meta    *metaclient.Client
+	monitor *feed.Monitor
+	name    string
+	ttl     time.Duration
+	untilTS kv.Timestamp
 
-	processedTS atomic.Uint64 // The ResolvedTS of the last batch that the consumer has finished.
-	isReading   atomic.Bool   // The feed runs, and the consumer does not.
-	isUpdateDue atomic.Bool   // The feed has run since the last update.
+	mutex       sync.Mutex
+	processedTS kv.Timestamp // The ResolvedTS of the last batch that the consumer has finished.
+	isReading   bool         // The feed runs, and the consumer does not.
+	// requestTS was issued before the consumer received its last batch. It is 0 unless the feed has run since the last update.
+	requestTS kv.Timestamp
+	// endRequestTS was issued together with requestTS, and takes its place once the consumer has finished that batch.
+	endRequestTS kv.Timestamp
 
 	cancel    context.CancelFunc
 	goroutine sync.WaitGroup
 }
 
-// startWatchHold returns once the hold name protects afterTS.
-func (c *Client) startWatchHold(ctx context.Context, name string, afterTS Timestamp, ttl time.Duration) (*watchHold, error) {
-	interval := min(max(ttl/watchHoldUpdatesPerTTL, minWatchHoldInterval), maxWatchHoldInterval)
-	h := &watchHold{client: c, name: name, ttl: max(ttl, ttl+interval)} // The sum may overflow.
-	if err := c.CreateHold(ctx, name, afterTS, h.ttl); err != nil {
+// startWatchHold returns once the hold of options protects afterTS.
+func (c *Client) startWatchHold(ctx context.Context, monitor *feed.Monitor, options WatchOptions, afterTS Timestamp) (*watchHold, error) {
+	interval, ttl := feed.PlanHoldRenewal(options.HoldTTL)
+	monitor.BeginMetaCall()
+	defer monitor.EndMetaCall()
+	if err := c.CreateHold(ctx, options.HoldName, afterTS, ttl); err != nil {
 		return nil, err
 	}
-	h.processedTS.Store(uint64(afterTS))
-	h.isReading.Store(true)
+	h := &watchHold{
+		meta: c.connection.Meta, monitor: monitor, name: options.HoldName, ttl: ttl, untilTS: kv.Timestamp(options.Until),
+		processedTS: kv.Timestamp(afterTS), isReading: true,
+	}
 	ctx, h.cancel = context.WithCancel(ctx)
 	h.goroutine.Go(func() {
 		for retry.Sleep(ctx, interval) == nil {
-			h.updateHold(ctx, minimumHoldTTL)
+			updateContext, cancel := context.WithTimeout(ctx, minimumHoldTTL)
+			h.recordReading(updateContext)
+			h.updateHold(updateContext)
+			cancel()
 		}
 	})
 	return h, nil
 }
 
-// runConsumer returns the result of consume, and moves the hold to resolvedTS if that is true. h may be nil.
-func (h *watchHold) runConsumer(resolvedTS kv.Timestamp, consume func() bool) bool {
+// beginBatch precedes the loop body. h may be nil.
+func (h *watchHold) beginBatch(ctx context.Context) error {
 	if h == nil {
-		return consume()
+		return nil
 	}
-	h.isUpdateDue.Store(true)
-	h.isReading.Store(false)
-	if !consume() {
-		return false
+	h.monitor.BeginMetaCall()
+	defer h.monitor.EndMetaCall()
+	h.mutex.Lock()
+	h.isReading = false // No timestamp of recordReading follows those of this call.
+	h.mutex.Unlock()
+	firstTS, err := h.meta.GetTimestamps(ctx, 2)
+	if err != nil {
+		return err
 	}
-	h.processedTS.Store(resolvedTS)
-	h.isReading.Store(true)
-	return true
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.requestTS, h.endRequestTS = firstTS, firstTS+1
+	return nil
+}
+
+// endBatch follows a loop body that has finished with the batch at resolvedTS and continues. h may be nil.
+func (h *watchHold) endBatch(resolvedTS kv.Timestamp) {
+	if h == nil {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.processedTS, h.requestTS, h.isReading = resolvedTS, h.endRequestTS, resolvedTS != h.untilTS
+}
+
+// recordReading makes an update due if the feed is reading.
+func (h *watchHold) recordReading(ctx context.Context) {
+	requestTS, err := h.meta.GetTimestamp(ctx)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err == nil && h.isReading && ctx.Err() == nil {
+		h.requestTS = max(h.requestTS, requestTS)
+	}
 }
 
 // updateHold leaves a failure to the next call. If the hold has expired and GC has passed it, the stores report that.
-func (h *watchHold) updateHold(ctx context.Context, timeout time.Duration) {
-	if isDue := h.isUpdateDue.Swap(false); !isDue && !h.isReading.Load() {
+func (h *watchHold) updateHold(ctx context.Context) {
+	h.mutex.Lock()
+	hold := &pb.Hold{Name: h.name, Timestamp: h.processedTS, TtlMs: uint64(h.ttl.Milliseconds()), RequestTs: h.requestTS}
+	h.mutex.Unlock()
+	if hold.RequestTs == 0 || h.meta.Call(ctx, transport.MethodSetHold, hold, &pb.Empty{}) != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if setHold(ctx, h.client.connection.Meta, holdID{name: h.name}, h.processedTS.Load(), h.ttl) != nil {
-		h.isUpdateDue.Store(true)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.requestTS == hold.RequestTs {
+		h.requestTS = 0
 	}
 }
 
@@ -80,5 +120,7 @@ func (h *watchHold) updateHold(ctx context.Context, timeout time.Duration) {
 func (h *watchHold) stopUpdates() {
 	h.cancel()
 	h.goroutine.Wait()
-	h.updateHold(context.Background(), holdReleaseTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), holdReleaseTimeout)
+	defer cancel()
+	h.updateHold(ctx)
 }

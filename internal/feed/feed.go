@@ -47,6 +47,7 @@ type Config struct {
 	ConsumerName          string // For the metrics of the stores.
 	// A recovery of the span after StartTS ends the feed with CODE_SNAPSHOT_TOO_OLD. 0 selects the time of the first read.
 	StartTS kv.Timestamp
+	Monitor *Monitor // It may be nil.
 
 	// Watch sorts up to MemoryLimit bytes in memory, and up to SpillLimit bytes in a temporary file. Beyond both it reads a
 	// shorter interval. 0 selects a default, and a negative SpillLimit disables the file.
@@ -71,6 +72,8 @@ func NewFeed(router *routing.Router, meta *metaclient.Client, config Config) (*F
 			"the change feed requires a finalized upgrade: run `perkv upgrade finalize`, which clients notice within 5s")
 	}
 	config.MemoryLimit, config.SpillLimit = cmp.Or(config.MemoryLimit, defaultMemoryLimit), cmp.Or(config.SpillLimit, defaultSpillLimit)
+	config.Monitor = cmp.Or(config.Monitor, NewMonitor(""))
+	config.ConsumerName = cmp.Or(config.ConsumerName, config.Monitor.consumerName)
 	return &Feed{router: router, meta: meta, config: config, consumerID: rand.Uint64()}, nil
 }
 
@@ -83,12 +86,13 @@ type Batch struct {
 // Watch passes the changes in (afterTS, untilTS] to deliver, and returns the first error of that or of a read. The oracle
 // has reached afterTS. An untilTS of 0 is no end; otherwise it is the ResolvedTS of the last batch.
 func (f *Feed) Watch(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver func(Batch) error) error {
+	f.config.Monitor.recordStart(afterTS)
 	finalTS := cmp.Or(untilTS, ^kv.Timestamp(0))
 	var maxLength kv.Timestamp // Of the next interval. It is 0 unless the feed has more changes to read than it can sort.
 	var capacity int64         // The size at which the last sort overflowed.
 	for {
 		startTime := time.Now()
-		currentTS, err := f.meta.GetTimestamp(ctx)
+		currentTS, err := f.fetchTimestamp(ctx)
 		if err != nil {
 			return err
 		}
@@ -124,6 +128,13 @@ func (f *Feed) Watch(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver
 	}
 }
 
+// fetchTimestamp returns a new timestamp. The Monitor counts the wait for it.
+func (f *Feed) fetchTimestamp(ctx context.Context) (kv.Timestamp, error) {
+	f.config.Monitor.BeginMetaCall()
+	defer f.config.Monitor.EndMetaCall()
+	return f.meta.GetTimestamp(ctx)
+}
+
 // deliverInterval delivers the changes in (afterTS, untilTS], and returns the bytes that it has read. After an
 // *overflowError it has delivered nothing.
 func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver func(Batch) error) (int64, error) {
@@ -132,6 +143,7 @@ func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestam
 	if err := f.ReadInterval(ctx, afterTS, untilTS, sorter.addBlock); err != nil {
 		return sorter.totalSize, err
 	}
+	f.config.Monitor.sortedSize.Store(min(sorter.totalSize, f.config.MemoryLimit))
 	builder := batchBuilder{expectedCount: sorter.estimateChangeCount(targetBatchSize * 9 / 8), deliver: func(batch Batch) error {
 		if err := ctx.Err(); err != nil {
 			return err

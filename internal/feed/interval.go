@@ -51,7 +51,7 @@ func (f *Feed) ReadInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, 
 		return nil
 	}
 	if f.startTS == 0 {
-		startTS, err := f.meta.GetTimestamp(ctx)
+		startTS, err := f.fetchTimestamp(ctx)
 		if err != nil {
 			return err
 		}
@@ -76,6 +76,7 @@ func (f *Feed) ReadInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, 
 		if err := readers.Wait(); err != nil && ctx.Err() == nil || err == nil && len(read.failedSpans) == 0 {
 			return err
 		}
+		f.config.Monitor.recordSpanResult(read.lastFailure)
 		if backoff.Wait(ctx) != nil {
 			return retry.NewError(ctx, fmt.Sprintf("read the changes after timestamp %d", afterTS), read.lastFailure)
 		}
@@ -90,7 +91,9 @@ func (f *Feed) routeSpans(ctx context.Context, spans []*pb.ChangeSpan) (
 	spansByStore = make(map[routing.Store][]routedSpan)
 	for _, span := range spans {
 		for span != nil {
+			f.config.Monitor.BeginMetaCall()
 			route, err := f.router.LocateKey(ctx, span.StartKey)
+			f.config.Monitor.EndMetaCall()
 			if err != nil {
 				return nil, 0, err
 			}
@@ -155,6 +158,7 @@ func (r *intervalRead) addPage(store routing.Store, spans []routedSpan, response
 			unread = append(unread, covered)
 		}
 		_ = r.feed.router.RecordResult(covered.route, store, nil) // It returns nil for a success.
+		r.feed.config.Monitor.recordSpanResult(nil)
 	}
 	if len(remainders) > 0 {
 		return nil, errMalformedPage

@@ -10,11 +10,17 @@ import (
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
-// feedPosition is a pb.WatchRequest that can be compared.
+// feedPosition is a pb.WatchRequest that can be compared. Its options have no hold, because each call sets that itself.
 type feedPosition struct {
-	startKey, endKey string
-	options          client.WatchOptions
-	skipCount        uint32
+	startKey, endKey, holdName string
+	options                    client.WatchOptions
+	skipCount                  uint32
+}
+
+// hasSameConsumer reports whether p and other differ at most in their cursors.
+func (p feedPosition) hasSameConsumer(other feedPosition) bool {
+	other.options.After, other.skipCount = p.options.After, p.skipCount
+	return p == other
 }
 
 func decodeWatchRequest(request *pb.WatchRequest) (feedPosition, error) {
@@ -25,10 +31,9 @@ func decodeWatchRequest(request *pb.WatchRequest) (feedPosition, error) {
 		return feedPosition{}, fmt.Errorf("%w: hold_name=%.64q hold_ttl_ms=%d: expected both or neither",
 			client.ErrInvalidArgument, request.HoldName, request.HoldTtlMs)
 	}
-	return feedPosition{string(request.StartKey), string(request.EndKey), client.WatchOptions{
+	return feedPosition{string(request.StartKey), string(request.EndKey), request.HoldName, client.WatchOptions{
 		After: client.Timestamp(request.AfterTs), Until: client.Timestamp(request.UntilTs),
-		IncludePreviousValue: request.IncludePreviousValue, HoldName: request.HoldName,
-		HoldTTL: convertMilliseconds(request.HoldTtlMs), ClusterID: request.ClusterId,
+		IncludePreviousValue: request.IncludePreviousValue, ClusterID: request.ClusterId,
 	}, request.SkipCount}, nil
 }
 
@@ -57,8 +62,8 @@ func (s *service) WatchPage(ctx context.Context, request *pb.WatchRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	page, err := feed.readPage(ctx)
-	if err != nil || feed.hasEnded() {
+	page, err := feed.readPage(ctx, convertMilliseconds(request.HoldTtlMs))
+	if feed.hasEnded() {
 		s.feeds.closeFeed(feed)
 	} else {
 		s.feeds.parkFeed(feed, s.config.IdleTimeout)
@@ -84,7 +89,7 @@ func (s *service) streamChanges(
 	defer s.feeds.closeFeed(feed)
 	for {
 		readContext, cancel := context.WithTimeout(ctx, s.config.RequestTimeout)
-		page, err := feed.readPage(readContext)
+		page, err := feed.readPage(readContext, 0)
 		cancel()
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return convertReadError(err)

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/feed"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -16,39 +18,51 @@ const (
 	changeOverhead    = 32 // It bounds the tags, the lengths and the timestamp of an encoded pb.Change.
 )
 
-// feedResult is one step of client.WatchChanges.
-type feedResult struct {
-	batch client.ChangeBatch
-	err   error
-}
-
 // changeFeed divides the batches of client.WatchChanges into messages. One call uses it at a time.
 //
-// A goroutine runs the iteration, so that it outlasts a call that times out. The loop body ends, and the hold moves, only
-// when a call requests what follows the batch.
+// A goroutine runs the iteration, so that it outlasts a call that times out. The loop body ends only when a call requests what
+// follows the batch. The goroutine never changes the hold, which therefore lasts as the last call has asked.
 type changeFeed struct {
+	database  *client.Client
+	monitor   *feed.Monitor
 	position  feedPosition // Of the next message.
-	results   chan feedResult
+	batches   chan client.ChangeBatch
 	processed chan struct{}
+	failed    chan struct{} // Closed after failure is set.
+	failure   error
+	batchSize atomic.Int64 // The memory of the last batch.
 	cancel    context.CancelFunc
 	idleTimer *time.Timer // Set while the feed is parked.
 
 	batch       client.ChangeBatch // The part of the last batch that has not been sent.
 	hasBatch    bool               // The loop body of that batch has not ended.
+	isPageDue   bool               // The last message of that batch has not been sent.
 	isSkipDue   bool               // The changes of the first request's skip_count have not arrived yet.
 	hasResolved bool               // The last message has ended a batch.
+	hasFailed   bool               // A call has received an error that ends the feed.
 }
 
 // newChangeFeed returns a feed, and the function that its goroutine runs.
 func newChangeFeed(database *client.Client, position feedPosition) (_ *changeFeed, run func()) {
-	ctx, cancel := context.WithCancel(context.Background())
+	monitor := feed.NewMonitor(position.holdName)
+	ctx, cancel := context.WithCancel(feed.WithMonitor(context.Background(), monitor))
 	f := &changeFeed{
-		position: position, results: make(chan feedResult, 1), processed: make(chan struct{}, 1), cancel: cancel,
-		isSkipDue: position.skipCount > 0,
+		database: database, monitor: monitor, position: position, batches: make(chan client.ChangeBatch, 1),
+		processed: make(chan struct{}, 1), failed: make(chan struct{}), cancel: cancel, isSkipDue: position.skipCount > 0,
 	}
 	return f, func() {
 		for batch, err := range database.WatchChanges(ctx, []byte(position.startKey), []byte(position.endKey), position.options) {
-			f.results <- feedResult{batch, err}
+			if err != nil {
+				f.failure = err
+				close(f.failed)
+				return
+			}
+			size := 0
+			for _, change := range batch.Changes {
+				size += measureChange(change)
+			}
+			f.batchSize.Store(int64(size))
+			f.batches <- batch
 			select {
 			case <-f.processed:
 			case <-ctx.Done():
@@ -58,38 +72,113 @@ func newChangeFeed(database *client.Client, position feedPosition) (_ *changeFee
 	}
 }
 
-// hasEnded reports whether the last message had the request's until_ts.
-func (f *changeFeed) hasEnded() bool {
-	return f.hasResolved && f.position.options.After == f.position.options.Until
+func measureChange(change client.Change) int {
+	return len(change.Key) + len(change.Value) + len(change.PreviousValue) + changeOverhead
 }
 
-// readPage returns the next message. If ctx ends first, that message repeats the position.
-func (f *changeFeed) readPage(ctx context.Context) (*pb.WatchResponse, error) {
-	if len(f.batch.Changes) == 0 {
-		if f.hasBatch {
-			f.hasBatch = false
-			f.processed <- struct{}{}
+// hasEnded reports whether the feed has failed, or its last message had the request's until_ts.
+func (f *changeFeed) hasEnded() bool {
+	return f.hasFailed || f.hasResolved && f.position.options.After == f.position.options.Until
+}
+
+// readPage returns the next message. If ctx ends first, that message repeats the position, unless the feed is stalled. A holdTTL
+// that is not 0 makes the hold of the position last that long after the call, and requires a ctx with a deadline.
+func (f *changeFeed) readPage(ctx context.Context, holdTTL time.Duration) (*pb.WatchResponse, error) {
+	var err error
+	if holdTTL == 0 {
+		err = f.awaitBatch(ctx)
+	} else {
+		err = f.awaitBatchWithHold(ctx, holdTTL)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case f.isPageDue:
+		changes := f.batch.Changes[:countPageChanges(f.batch.Changes)]
+		f.batch.Changes = f.batch.Changes[len(changes):]
+		f.advancePosition(changes)
+		return f.newPage(changes), nil
+	case f.position.options.After == 0:
+		return nil, f.failStart(ctx)
+	}
+	if err := f.monitor.CheckProgress(); err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+	}
+	return f.newPage(nil), nil
+}
+
+// failStart returns the error of a call whose ctx has ended before the feed had a cursor.
+func (f *changeFeed) failStart(ctx context.Context) error {
+	f.hasFailed = true
+	return fmt.Errorf("%w: the feed has not resolved its first timestamp: %w", client.ErrUnavailable, cmp.Or(f.monitor.CheckProgress(), ctx.Err()))
+}
+
+// awaitBatch returns nil once isPageDue is set, or ctx has ended.
+func (f *changeFeed) awaitBatch(ctx context.Context) (err error) {
+	if f.isPageDue {
+		return nil
+	}
+	if f.hasBatch {
+		f.hasBatch = false
+		f.processed <- struct{}{}
+	}
+	select {
+	case f.batch = <-f.batches:
+		f.hasBatch, f.isPageDue = true, true
+		err = f.skipChanges()
+	case <-f.failed:
+		err = f.failure
+	case <-ctx.Done():
+	}
+	f.hasFailed = err != nil
+	return err
+}
+
+// awaitBatchWithHold is awaitBatch for a call that moves the hold to its position, and renews it while it waits.
+func (f *changeFeed) awaitBatchWithHold(ctx context.Context, holdTTL time.Duration) error {
+	select {
+	case <-f.monitor.GetStartChannel(): // An invalid request must not move the hold.
+	case <-f.failed:
+		f.hasFailed = true
+		return f.failure
+	case <-ctx.Done():
+		return f.failStart(ctx)
+	}
+	heldTS := cmp.Or(f.position.options.After, client.Timestamp(f.monitor.GetFirstCursor()))
+	interval, renewalTTL := feed.PlanHoldRenewal(holdTTL)
+	deadline, _ := ctx.Deadline()
+	for {
+		renewalTime := time.Now()
+		if err := f.database.CreateHold(ctx, f.position.holdName, heldTS, renewalTTL); err != nil {
+			f.hasFailed = f.position.options.After == 0 // The next such request means a later time.
+			return fmt.Errorf("set the hold %.64q: %w", f.position.holdName, err)
 		}
-		select {
-		case result := <-f.results:
-			if result.err != nil {
-				return nil, result.err
-			}
-			f.batch, f.hasBatch = result.batch, true
-		case <-ctx.Done():
-			if f.position.options.After == 0 {
-				return nil, fmt.Errorf("%w: the feed has not resolved its first timestamp: %w", client.ErrUnavailable, ctx.Err())
-			}
-			return f.newPage(nil), nil
+		if deadline.Sub(renewalTime) <= interval {
+			return f.awaitBatch(ctx)
 		}
-		if err := f.skipChanges(); err != nil {
-			return nil, err
+		// The next renewal keeps at least half an interval before the deadline.
+		waitContext, cancel := context.WithTimeout(ctx, min(interval, time.Until(deadline)/2))
+		err := f.awaitBatch(waitContext)
+		cancel()
+		if err != nil || f.isPageDue || ctx.Err() != nil {
+			return err
 		}
 	}
-	changes := f.batch.Changes[:countPageChanges(f.batch.Changes)]
-	f.batch.Changes = f.batch.Changes[len(changes):]
-	f.advancePosition(changes)
-	return f.newPage(changes), nil
+}
+
+// seekPosition reports whether f is at position, or has moved there. It moves forward within a commit of which other gateways have
+// sent a part.
+func (f *changeFeed) seekPosition(position feedPosition) bool {
+	if f.position == position {
+		return true
+	}
+	changes, sentCount := f.batch.Changes, int(position.skipCount)-int(f.position.skipCount)
+	if !f.position.hasSameConsumer(position) || f.position.options.After != position.options.After || f.position.skipCount == 0 ||
+		sentCount < 0 || sentCount >= len(changes) || changes[sentCount].CommitTS != changes[0].CommitTS {
+		return false
+	}
+	f.position, f.batch.Changes = position, changes[sentCount:]
+	return true
 }
 
 // skipChanges drops the part of the first commit that the caller has received from another feed.
@@ -113,7 +202,7 @@ func countPageChanges(changes []client.Change) int {
 		if index > 0 && change.CommitTS != changes[index-1].CommitTS {
 			wholeCount = index
 		}
-		size += len(change.Key) + len(change.Value) + len(change.PreviousValue) + changeOverhead
+		size += measureChange(change)
 		if size > maxChangePageSize {
 			return cmp.Or(wholeCount, max(index, 1))
 		}
@@ -124,7 +213,7 @@ func countPageChanges(changes []client.Change) int {
 // advancePosition follows the removal of sent from f.batch.
 func (f *changeFeed) advancePosition(sent []client.Change) {
 	position, unsent := &f.position, f.batch.Changes
-	f.hasResolved = len(unsent) == 0
+	f.hasResolved, f.isPageDue = len(unsent) == 0, len(unsent) > 0
 	switch {
 	case len(unsent) == 0:
 		position.options.After, f.batch.Changes = f.batch.ResolvedTS, nil

@@ -9,8 +9,13 @@ import (
 	"github.com/perkv/perkv/client"
 )
 
-// maxFeedCount bounds the memory of the feeds, each of which sorts its backlog.
-const maxFeedCount = 64
+const (
+	// maxFeedCount bounds the memory of the feeds, each of which sorts its backlog.
+	maxFeedCount = 64
+	// maxSupersededSize bounds the memory of the parked feeds for which a later one may have the same consumer. A consumer leaves
+	// such a feed whenever it repeats a request, or sends one to another gateway.
+	maxSupersededSize = 128 << 20
+)
 
 // feedTable holds the open change feeds. Between two calls of WatchPage, a feed is parked: it is then only a cache, which
 // a new feed may displace.
@@ -27,7 +32,7 @@ type feedTable struct {
 func (t *feedTable) takeFeed(database *client.Client, position feedPosition) (*changeFeed, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if index := slices.IndexFunc(t.parked, func(feed *changeFeed) bool { return feed.position == position }); index >= 0 {
+	if index := slices.IndexFunc(t.parked, func(feed *changeFeed) bool { return feed.seekPosition(position) }); index >= 0 {
 		feed := t.parked[index]
 		t.unparkFeed(feed)
 		return feed, nil
@@ -66,6 +71,21 @@ func (t *feedTable) parkFeed(feed *changeFeed, idleTimeout time.Duration) {
 		}
 	})
 	feed.idleTimer, t.parked = timer, append(t.parked, feed)
+	t.removeSupersededFeeds()
+}
+
+// removeSupersededFeeds removes those beyond maxSupersededSize that were used least recently.
+func (t *feedTable) removeSupersededFeeds() {
+	var size int64
+	for index, feed := range slices.Backward(t.parked) { // A removal moves only the feeds that have been visited.
+		if slices.ContainsFunc(t.parked[index+1:], func(later *changeFeed) bool { return later.position.hasSameConsumer(feed.position) }) {
+			if feedSize := feed.batchSize.Load() + feed.monitor.GetSortedSize(); size+feedSize > maxSupersededSize {
+				t.removeFeed(feed)
+			} else {
+				size += feedSize
+			}
+		}
+	}
 }
 
 func (t *feedTable) unparkFeed(feed *changeFeed) {

@@ -59,6 +59,16 @@ func (c *Client) StartClusterCheck(config ClusterCheckConfig) error {
 	return nil
 }
 
+// CheckCluster returns the error with which the cluster check rejects every call of c, or nil.
+func (c *Client) CheckCluster() error {
+	if check := c.clusterCheck.Load(); check != nil {
+		if refusal := check.updateRefusal(); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
 // runProbes slows down once the selection is complete, because only a promotion can then change the result.
 func (k *clusterCheck) runProbes() {
 	probePool, lifetime := transport.NewPool(k.ProbePool), k.client.lifetime

@@ -52,7 +52,8 @@ await Promise.all(
 // A report holds its cut-off in advance, as it would hold the next midnight.
 const clusterTimeMs = Number((await wallets.getStatement("bob")).readTs >> 18n);
 const cutOff = new Date(clusterTimeMs + 300);
-const cutOffTs = await wallets.holdCutOff("end-of-day", cutOff, 60_000n);
+const holdName = `end-of-day/${cutOff.toISOString()}`;
+const cutOffTs = await wallets.holdCutOff(holdName, cutOff, 60_000n);
 while ((await wallets.getStatement("bob")).readTs <= cutOffTs) await sleep(50);
 await Promise.all([wallets.chargeHalf("alice"), wallets.chargeHalf("alice")]);
 assert.equal(reconcileStatement(await wallets.getStatement("alice")), 15n);
@@ -69,5 +70,5 @@ const balances = {
   bob: reconcileStatement(await wallets.getStatement("bob", cutOffTs)),
 };
 assert.deepEqual(balances, { alice: 60n, bob: 40n });
-await wallets.releaseCutOff("end-of-day");
+await wallets.releaseCutOff(holdName);
 console.log("balances at the cut-off:", balances);

@@ -1,0 +1,151 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	// stallTimeout exceeds the duration of a failover, which is no error for a feed.
+	stallTimeout         = 5 * time.Second
+	clusterCheckInterval = 250 * time.Millisecond
+)
+
+var errNoResponse = errors.New("no response")
+
+// Monitor shows the state of one feed to other goroutines, and ends the feed once no retry can succeed.
+type Monitor struct {
+	consumerName string
+	started      chan struct{} // Closed once Watch has set afterTS.
+	afterTS      kv.Timestamp
+	sortedSize   atomic.Int64
+
+	mutex        sync.Mutex
+	meta         *metaclient.Client
+	metaCallTime time.Time // The start of the call to meta for which the feed waits, or zero.
+	// failure is the last error of a span, and failureTime the time of the first, since a span was last read.
+	failure     error
+	failureTime time.Time
+}
+
+// NewMonitor returns the Monitor for one feed. consumerName, which may be empty, is the default of Config.ConsumerName.
+func NewMonitor(consumerName string) *Monitor {
+	return &Monitor{consumerName: consumerName, started: make(chan struct{})}
+}
+
+type monitorKey struct{}
+
+// WithMonitor returns a context in which one iteration of client.WatchChanges uses monitor.
+func WithMonitor(ctx context.Context, monitor *Monitor) context.Context {
+	return context.WithValue(ctx, monitorKey{}, monitor)
+}
+
+// GetMonitor returns the Monitor of ctx, or else a new one.
+func GetMonitor(ctx context.Context) *Monitor {
+	if monitor, isSet := ctx.Value(monitorKey{}).(*Monitor); isSet {
+		return monitor
+	}
+	return NewMonitor("")
+}
+
+// RunFeed returns the result of run. If meta can no longer use its cluster, it cancels run and returns that cause instead.
+func (m *Monitor) RunFeed(ctx context.Context, meta *metaclient.Client, run func(context.Context) error) error {
+	m.mutex.Lock()
+	m.meta = meta
+	m.mutex.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	var checker sync.WaitGroup
+	var clusterErr error
+	checker.Go(func() {
+		defer cancel()
+		for clusterErr == nil && retry.Sleep(ctx, clusterCheckInterval) == nil {
+			clusterErr = m.checkCluster()
+		}
+	})
+	defer checker.Wait()
+	defer cancel() // The consumer's loop body runs inside run, and may panic.
+	err := run(ctx)
+	if cancel(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	checker.Wait()
+	return cmp.Or(clusterErr, err)
+}
+
+// checkCluster returns an error if a promotion has replaced the cluster, or another cluster has taken the addresses of meta.
+func (m *Monitor) checkCluster() error {
+	if err := m.meta.CheckCluster(); err != nil {
+		return err
+	}
+	if kv.HasCode(m.meta.CheckOracle(), pb.Code_CODE_WRONG_CLUSTER) {
+		return m.CheckProgress()
+	}
+	return nil
+}
+
+// CheckProgress returns the cause if meta or a range has kept the feed waiting for stallTimeout. A feed that reads a backlog, or
+// waits for its consumer, has no error.
+func (m *Monitor) CheckProgress() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.metaCallTime.IsZero() && time.Since(m.metaCallTime) >= stallTimeout {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the change feed has waited %s for meta: %v",
+			time.Since(m.metaCallTime).Truncate(time.Second), cmp.Or(m.meta.CheckOracle(), errNoResponse))
+	}
+	if m.failure != nil && time.Since(m.failureTime) >= stallTimeout {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the change feed has waited %s for a range: %v",
+			time.Since(m.failureTime).Truncate(time.Second), m.failure)
+	}
+	return nil
+}
+
+// BeginMetaCall counts the time until EndMetaCall as a wait for meta.
+func (m *Monitor) BeginMetaCall() { m.setMetaCallTime(time.Now()) }
+
+// EndMetaCall follows BeginMetaCall.
+func (m *Monitor) EndMetaCall() { m.setMetaCallTime(time.Time{}) }
+
+func (m *Monitor) setMetaCallTime(callTime time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.metaCallTime = callTime
+}
+
+// recordSpanResult records that a span has failed with err, or has been read if err is nil.
+func (m *Monitor) recordSpanResult(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.failure == nil && err != nil {
+		m.failureTime = time.Now()
+	}
+	if m.failure == nil || !kv.HasCode(err, pb.Code_CODE_NOT_LEADER) { // A redirect would hide the leader's own error.
+		m.failure = err
+	}
+}
+
+// GetStartChannel returns a channel that is closed once the feed has accepted its options and its cursor.
+func (m *Monitor) GetStartChannel() <-chan struct{} { return m.started }
+
+// GetFirstCursor returns the timestamp after which the feed has started. It requires a closed start channel.
+func (m *Monitor) GetFirstCursor() kv.Timestamp { return m.afterTS }
+
+// GetSortedSize returns the bytes that the feed keeps in memory besides its batch.
+func (m *Monitor) GetSortedSize() int64 { return m.sortedSize.Load() }
+
+func (m *Monitor) recordStart(afterTS kv.Timestamp) {
+	select {
+	case <-m.started: // A Feed may watch several intervals.
+	default:
+		m.afterTS = afterTS
+		close(m.started)
+	}
+}

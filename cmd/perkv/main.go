@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/localcluster"
 	"github.com/perkv/perkv/internal/process"
@@ -62,6 +63,8 @@ type commandLine struct {
 const (
 	exitCodeNegativeAnswer = 1
 	exitCodeFailure        = 2
+	// exitCodeTakenOver keeps a service manager from restarting a backup or an applier, which would displace its successor.
+	exitCodeTakenOver = 4
 )
 
 // negativeAnswerError means that a command worked and its answer is "no": a key is absent or a check failed.
@@ -116,6 +119,9 @@ func getExitCode(err error) int {
 	}
 	if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) {
 		return localcluster.ExitCodeRemoved
+	}
+	if backup.IsTakeover(err) {
+		return exitCodeTakenOver
 	}
 	if reportMisconfiguration(err) {
 		return exitCodeMisconfigured

@@ -16,11 +16,12 @@ import (
 )
 
 type restoreCommand struct {
-	Input      locationFlag  `required:"" placeholder:"URL" help:"Output of 'perkv backup': a directory or s3://BUCKET/PREFIX."`
-	At         timestampFlag `placeholder:"TS" help:"Timestamp or time to restore. Default: the newest one in the backup."`
-	List       bool          `help:"Print the times that the backup can restore, without connecting to a cluster."`
-	VerifyOnly bool          `help:"Check every object that the restore would use, without connecting to a cluster."`
-	Follow     bool          `help:"Make the cluster a read-only standby, and apply each later change until 'perkv promote'."`
+	Input        locationFlag  `required:"" placeholder:"URL" help:"Output of 'perkv backup': a directory or s3://BUCKET/PREFIX."`
+	At           timestampFlag `placeholder:"TS" help:"Timestamp or time to restore. Default: the newest one in the backup."`
+	List         bool          `help:"Print the times that the backup can restore, without connecting to a cluster."`
+	VerifyOnly   bool          `help:"Check every object that the restore would use, without connecting to a cluster."`
+	Follow       bool          `help:"Make the cluster a read-only standby, and apply each later change until 'perkv promote'."`
+	ChangeTarget bool          `env:"-" help:"Continue an unfinished restore to another time, from another backup of the same cluster, or with or without --follow."`
 	bulkFlags
 }
 
@@ -30,6 +31,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return errors.New("--list prints every time that the backup covers: omit --at, --verify-only and --follow")
 	case c.Follow && (c.At.isSet || c.VerifyOnly):
 		return errors.New("--follow applies every change to a cluster: omit --at and --verify-only")
+	case c.ChangeTarget && (c.List || c.VerifyOnly):
+		return errors.New("--change-target applies to an unfinished restore: omit --list and --verify-only")
 	case c.At.isSet && c.At.value == 0:
 		return errors.New("--at is 0, which no backup covers: omit it for the newest time, or see --list")
 	}
@@ -37,6 +40,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	options.ChangesTarget = c.ChangeTarget
 	startTime, restoreOptions := time.Now(), backup.RestoreOptions{Options: options, TargetTS: kv.Timestamp(c.At.value)}
 	switch {
 	case c.List:
@@ -54,7 +58,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		summary, err := backup.RestoreBackup(ctx, session, restoreOptions)
 		if err != nil {
-			return describeBulkError(err, "run the same command again to continue")
+			return describeBulkError(err, c.formatRemedy())
 		}
 		if summary.IsResumed && summary.FileCount == 0 && !c.JSON { // An earlier run has loaded the base, so summary has no rows.
 			return c.printLine(summary, "Restored up to %s, continuing an earlier run, in %.1f s.", backup.FormatTimestamp(summary.Timestamp),
@@ -62,6 +66,14 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		return c.printSummary("Restored", summary, startTime)
 	})
+}
+
+// formatRemedy names the resolved time, because a repetition would resolve a relative --at to a later one.
+func (c *restoreCommand) formatRemedy() string {
+	if !c.At.isSet {
+		return "run the same command again to continue"
+	}
+	return fmt.Sprintf("to continue, run it again with --at %d", c.At.value)
 }
 
 func (c *restoreCommand) listBackup(ctx context.Context, options backup.Options) error {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,9 @@ type backupJob struct {
 	manifest manifest
 	counter  progressCounter
 	builders sync.Pool
+	history  historyGuard
+	// prepareManifest runs after the last file is stored. Its failure discards the base.
+	prepareManifest func(context.Context) error
 }
 
 // CreateBackup writes snapshot, which the caller keeps open to hold back GC, to the absent or empty options.Store.
@@ -48,7 +52,33 @@ func CreateBackup(ctx context.Context, session *admin.Session, snapshot *client.
 		return Summary{}, err
 	}
 	defer releaseStore()
-	return options.copySnapshot(ctx, session, snapshot, "")
+	options.Store = lockedStore{options.Store}
+	return options.copySnapshot(ctx, session, snapshot, "", func(context.Context) error { return nil })
+}
+
+// lockedStore changes objects only beside the lock object. Without it, the path leads to an empty mount point or to another backup.
+type lockedStore struct{ objectstore.Store }
+
+func (s lockedStore) checkLock(ctx context.Context) error {
+	isPresent, err := s.HasObject(ctx, objectstore.LockName)
+	if err == nil && !isPresent {
+		return fmt.Errorf("%s has lost %s: check that its file system is mounted", s.GetLocation(), objectstore.LockName)
+	}
+	return err
+}
+
+func (s lockedStore) PutObject(ctx context.Context, name string, content []byte) error {
+	if err := s.checkLock(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(s.Store.PutObject(ctx, name, content), s.checkLock(ctx))
+}
+
+func (s lockedStore) DeleteObject(ctx context.Context, name string) error {
+	if err := s.checkLock(ctx); err != nil {
+		return err
+	}
+	return s.Store.DeleteObject(ctx, name)
 }
 
 // claimStore requires the store to be empty, and excludes other backups until releaseStore is called. They would overwrite or
@@ -67,18 +97,27 @@ func (o *Options) claimStore(ctx context.Context) (releaseStore func(), err erro
 	} else if err != nil {
 		return nil, err
 	}
-	names, err := o.listDirectory(ctx, "", "")
-	names = slices.DeleteFunc(names, func(name string) bool { return name == objectstore.LockName })
-	if slices.Contains(names, descriptorName) {
-		err = fmt.Errorf("%s holds a continuous backup: expected an empty or absent directory, or --follow to resume it", o.Store.GetLocation())
-	} else if len(names) > 0 {
-		err = o.newOccupiedError(names[0])
-	}
-	if err != nil {
+	if err := o.checkEmptyStore(ctx); err != nil {
 		releaseStore()
 		return nil, err
 	}
 	return releaseStore, nil
+}
+
+func (o *Options) checkEmptyStore(ctx context.Context) error {
+	switch rootName, err := o.findRootObject(ctx); {
+	case err != nil:
+		return err
+	case rootName == descriptorName || rootName == endRecordName:
+		return fmt.Errorf("%s holds a continuous backup: expected an empty or absent directory, or --follow to resume it", o.Store.GetLocation())
+	case rootName != "":
+		return o.newOccupiedError(rootName)
+	}
+	names, err := o.listDirectory(ctx, "", "")
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == objectstore.LockName }); len(names) > 0 {
+		return o.newOccupiedError(names[0])
+	}
+	return err
 }
 
 func (o *Options) newOccupiedError(name string) error {
@@ -86,12 +125,18 @@ func (o *Options) newOccupiedError(name string) error {
 }
 
 // copySnapshot writes snapshot as a base in directory.
-func (o *Options) copySnapshot(ctx context.Context, session *admin.Session, snapshot *client.Snapshot, directory string) (Summary, error) {
-	job := &backupJob{Options: o, snapshot: snapshot, manifest: manifest{
+func (o *Options) copySnapshot(
+	ctx context.Context, session *admin.Session, snapshot *client.Snapshot, directory string, prepareManifest func(context.Context) error,
+) (Summary, error) {
+	job := &backupJob{Options: o, snapshot: snapshot, prepareManifest: prepareManifest, manifest: manifest{
 		FormatVersion: baseFormatVersion, ClusterID: getClusterID(session), Timestamp: uint64(snapshot.GetTimestamp()), directory: directory,
 	}}
 	job.builders.New = func() any { return &fileBuilder{} }
 	if err := o.checkSource(ctx, snapshot); err != nil {
+		return Summary{}, err
+	}
+	job.history = historyGuard{session: session, ts: job.manifest.Timestamp}
+	if err := o.retryStep(ctx, job.history.checkHistory); err != nil {
 		return Summary{}, err
 	}
 	spans, err := o.listSpans(ctx, session)
@@ -100,6 +145,12 @@ func (o *Options) copySnapshot(ctx context.Context, session *admin.Session, snap
 	}
 	if err := job.copySpans(ctx, spans); err != nil {
 		job.removeFiles(spans)
+		return Summary{}, err
+	}
+	if err := job.finishBase(ctx); err != nil {
+		if directory == "" { // A standby may already use the base of a continuous backup, whose next run deletes an unfinished one.
+			job.removeFiles(spans)
+		}
 		return Summary{}, err
 	}
 	return job.manifest.summarizeFiles(), nil
@@ -159,7 +210,19 @@ func (j *backupJob) copySpans(ctx context.Context, spans []span) error {
 	for _, copied := range spans {
 		j.manifest.Files = append(j.manifest.Files, copied.files...)
 	}
-	return j.writeManifest(ctx, &j.manifest)
+	if err := j.prepareManifest(ctx); err != nil {
+		return err
+	}
+	// This check is the last step that reads the cluster, so neither the files nor the log up to the snapshot span a recovery.
+	return j.retryStep(ctx, j.history.checkHistory)
+}
+
+// finishBase writes the manifest, and confirms that every file is beside it.
+func (j *backupJob) finishBase(ctx context.Context) error {
+	if err := j.writeManifest(ctx, &j.manifest); err != nil {
+		return err
+	}
+	return j.checkFiles(ctx, &j.manifest)
 }
 
 func (j *backupJob) copySpan(ctx context.Context, spanIndex int, source *span) error {
@@ -196,7 +259,7 @@ func (j *backupJob) copySpan(ctx context.Context, spanIndex int, source *span) e
 func (j *backupJob) removeFiles(spans []span) {
 	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
 	defer cancel()
-	names := []string{manifestName}
+	names := []string{manifestName, uptimeRecordName}
 	for _, copied := range spans {
 		for _, file := range copied.files {
 			names = append(names, file.Name)
@@ -204,6 +267,9 @@ func (j *backupJob) removeFiles(spans []span) {
 	}
 	for _, name := range names {
 		_ = j.Store.DeleteObject(ctx, j.manifest.directory+name)
+	}
+	if j.manifest.directory != "" {
+		j.deleteEmptyDirectory(ctx, j.manifest.directory)
 	}
 }
 

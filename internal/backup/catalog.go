@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,47 +55,69 @@ func formatBaseDirectory(ts kv.Timestamp, clusterID string) string {
 
 func (c *catalog) isContinuous() bool { return c.BackupID != "" }
 
-func (o *Options) openCatalog(ctx context.Context) (*catalog, error) {
-	c := &catalog{Options: o}
-	names, err := o.listDirectory(ctx, "", "")
+// openCatalog finds the objects in the root with reads, because a listing proves no absence.
+func (o *Options) openCatalog(ctx context.Context) (c *catalog, err error) {
+	c = &catalog{Options: o}
+	if c.hasPromotion, err = o.hasObject(ctx, promotionName); err != nil {
+		return nil, err
+	}
+	descriptorErr := c.loadDescriptor(ctx)
+	if descriptorErr != nil && !errors.Is(descriptorErr, objectstore.ErrNotFound) {
+		return nil, descriptorErr
+	}
+	m, manifestErr := o.readManifest(ctx, "")
+	if manifestErr == nil {
+		c.ClusterID, c.bases = cmp.Or(c.ClusterID, m.ClusterID), append(c.bases, baseEntry{timestamp: m.Timestamp})
+	} else if !errors.Is(manifestErr, ErrDamaged) {
+		return nil, manifestErr
+	}
+	names, err := c.listDirectory(ctx, baseDirectory, "")
 	if err != nil {
 		return nil, err
 	}
-	c.hasPromotion = slices.Contains(names, promotionName)
-	if slices.Contains(names, descriptorName) {
-		if err := c.loadDescriptor(ctx); err != nil {
-			return nil, err
+	if !c.isContinuous() {
+		hours, err := c.listHours(ctx, "")
+		if err == nil && len(names)+len(hours) > 0 {
+			err = fmt.Errorf("%w, although the location has the bases or the log of a continuous backup", descriptorErr)
 		}
+		return c, cmp.Or(err, manifestErr)
 	}
-	if !c.isContinuous() || slices.Contains(names, manifestName) {
-		m, err := o.readManifest(ctx, "")
-		if err == nil {
-			c.ClusterID, c.bases = cmp.Or(c.ClusterID, m.ClusterID), append(c.bases, baseEntry{timestamp: m.Timestamp})
-		} else if !c.isContinuous() || !errors.Is(err, ErrDamaged) {
-			return nil, err
+	for _, name := range names {
+		if ts, err := strconv.ParseUint(strings.TrimSuffix(name, "-"+c.ClusterID+"/"), 10, 64); err == nil {
+			c.bases = append(c.bases, baseEntry{baseDirectory + name, ts})
 		}
 	}
 	slices.SortFunc(c.bases, func(a, b baseEntry) int { return cmp.Compare(b.timestamp, a.timestamp) })
 	return c, nil
 }
 
-// loadDescriptor reads the descriptor and lists the bases of its cluster.
+// loadDescriptor reads the descriptor, or else its copy in the end record. It returns objectstore.ErrNotFound if both are absent.
 func (c *catalog) loadDescriptor(ctx context.Context) error {
-	if err := c.readJSON(ctx, descriptorName, maxDescriptorSize, &c.descriptor); err != nil {
+	err := c.readDescriptor(ctx, descriptorName)
+	if !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	if location := objectstore.FormatLocation(c.Store, descriptorName); c.FormatVersion != FormatVersion {
-		return fmt.Errorf("%s has format_version %d: expected %d", location, c.FormatVersion, FormatVersion)
-	} else if c.ClusterID == "" || c.BackupID == "" {
+	copyErr := c.readDescriptor(ctx, endRecordName)
+	if copyErr == nil {
+		c.reportEvent("using the copy in %s: %v", endRecordName, err)
+	} else if errors.Is(copyErr, objectstore.ErrNotFound) {
+		return err
+	}
+	return copyErr
+}
+
+func (c *catalog) readDescriptor(ctx context.Context, name string) error {
+	var stored descriptor
+	if err := c.readJSON(ctx, name, maxDescriptorSize, &stored); err != nil {
+		return err
+	}
+	if location := objectstore.FormatLocation(c.Store, name); stored.FormatVersion != FormatVersion {
+		return fmt.Errorf("%s has format_version %d: expected %d", location, stored.FormatVersion, FormatVersion)
+	} else if stored.ClusterID == "" || stored.BackupID == "" {
 		return fmt.Errorf("%w: %s lacks cluster_id or backup_id", ErrDamaged, location)
 	}
-	names, err := c.listDirectory(ctx, baseDirectory, "")
-	for _, name := range names {
-		if ts, err := strconv.ParseUint(strings.TrimSuffix(name, "-"+c.ClusterID+"/"), 10, 64); err == nil {
-			c.bases = append(c.bases, baseEntry{baseDirectory + name, ts})
-		}
-	}
-	return err
+	c.descriptor = stored
+	return nil
 }
 
 // loadBase returns the manifest of entry, or ErrDamaged unless all of its files are present.
@@ -106,16 +129,21 @@ func (c *catalog) loadBase(ctx context.Context, entry baseEntry) (*manifest, err
 	if m.ClusterID != c.ClusterID || m.Timestamp != entry.timestamp {
 		return nil, fmt.Errorf("%w: %s belongs to another base", ErrDamaged, objectstore.FormatLocation(c.Store, entry.directory+manifestName))
 	}
-	names, err := c.listDirectory(ctx, entry.directory, "")
-	if err != nil {
+	if err := c.checkFiles(ctx, m); err != nil {
 		return nil, err
 	}
+	return m, nil
+}
+
+// checkFiles returns ErrDamaged if a data file of m is absent. It reads only those that a listing omits.
+func (o *Options) checkFiles(ctx context.Context, m *manifest) error {
+	names, err := o.listDirectory(ctx, m.directory, "")
 	for _, file := range m.Files {
-		if _, isPresent := slices.BinarySearch(names, file.Name); !isPresent {
-			return nil, fmt.Errorf("%w: %s is absent", ErrDamaged, objectstore.FormatLocation(c.Store, entry.directory+file.Name))
+		if _, isListed := slices.BinarySearch(names, file.Name); !isListed && err == nil {
+			err = o.requireObject(ctx, m.directory+file.Name)
 		}
 	}
-	return m, nil
+	return err
 }
 
 // findBase returns the newest usable base at or before maxTS, or of all if maxTS is 0. Without one, it returns ErrDamaged if such a
@@ -173,6 +201,12 @@ func ListBackup(ctx context.Context, options Options) (Listing, error) {
 
 func (c *catalog) listWindows(ctx context.Context) (Listing, error) {
 	listing := Listing{ClusterID: c.ClusterID, Windows: []Window{}, Bases: []Summary{}}
+	recordedTS, err := c.readRecordedEnd(ctx)
+	if errors.Is(err, ErrDamaged) {
+		c.reportEvent("the end of the log is unknown: %v", err)
+	} else if err != nil {
+		return Listing{}, err
+	}
 	for _, entry := range slices.Backward(c.bases) {
 		m, err := c.loadBase(ctx, entry)
 		if errors.Is(err, ErrDamaged) {
@@ -185,11 +219,14 @@ func (c *catalog) listWindows(ctx context.Context) (Listing, error) {
 		if count := len(listing.Windows); count > 0 && m.Timestamp <= listing.Windows[count-1].LastTS {
 			continue
 		}
-		chain, err := c.listChain(ctx, m.Timestamp, 0)
+		chain, err := c.listChain(ctx, m.Timestamp, math.MaxUint64)
 		if err != nil {
 			return Listing{}, err
 		}
 		listing.Windows = append(listing.Windows, Window{m.Timestamp, chain.endTS})
+	}
+	if count := len(listing.Windows); count > 0 && listing.Windows[count-1].LastTS < recordedTS {
+		c.reportEvent("the log goes on until %s, but has a gap after the last window", FormatTimestamp(recordedTS))
 	}
 	return listing, nil
 }

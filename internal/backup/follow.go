@@ -3,11 +3,8 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -37,10 +34,13 @@ type ContinuousOptions struct {
 // uploader runs a continuous backup. The store holds its only durable state, and meta only its reports.
 type uploader struct {
 	ContinuousOptions
-	session    *admin.Session
-	descriptor descriptor
-	runTS      kv.Timestamp
-	gapSignal  chan struct{} // The log has skipped an interval.
+	session     *admin.Session
+	descriptor  descriptor
+	runTS       kv.Timestamp
+	guard       *guardedStore // It is also Store, once the backup has started.
+	auditSignal chan struct{} // The log has skipped an interval, or lost an object.
+	// resumedBaseTS is that of the newest base at the start. Cluster version 2 could finish a base before the log had reached it.
+	resumedBaseTS kv.Timestamp
 
 	lastAttemptTS kv.Timestamp // Of the last base that runBases has begun. A later one belongs to a process that has taken over.
 
@@ -55,7 +55,7 @@ type uploader struct {
 // RunContinuousBackup creates or resumes the continuous backup in options.Store, and returns its newest restorable timestamp. Once
 // started, it outlasts every failure. It ends when another process takes over, or with ctx, after it has stored the commits up to then.
 func RunContinuousBackup(ctx context.Context, session *admin.Session, options ContinuousOptions) (kv.Timestamp, error) {
-	u := &uploader{ContinuousOptions: options, session: session, gapSignal: make(chan struct{}, 1)}
+	u := &uploader{ContinuousOptions: options, session: session, auditSignal: make(chan struct{}, 1)}
 	u.startJob()
 	if err := u.startBackup(ctx); err != nil {
 		return 0, err
@@ -80,16 +80,31 @@ func (u *uploader) startBackup(ctx context.Context) error {
 	if current, err := u.loadMarker(ctx, u.session); err != nil || current != nil {
 		return cmp.Or(err, errUnfinishedSource)
 	}
-	c, err := u.openOwnCatalog(ctx)
+	status, err := u.fetchStatus(ctx, u.session)
 	if err != nil {
 		return err
 	}
-	u.cursorTS, err = c.findLogEnd(ctx)
+	c, err := u.openOwnCatalog(ctx, status)
 	if err != nil {
 		return err
 	}
-	if u.cursorTS == 0 && len(c.bases) > 0 {
-		u.cursorTS = c.bases[len(c.bases)-1].timestamp
+	u.descriptor, u.guard = c.descriptor, &guardedStore{Store: u.Store, descriptor: c.descriptor, auditSignal: u.auditSignal}
+	u.Store = u.guard
+	base, err := c.findOptionalBase(ctx, 0)
+	if err != nil {
+		return err
+	}
+	if base != nil {
+		u.resumedBaseTS = base.Timestamp
+		u.guard.witnessName.Store(new(base.directory + manifestName))
+	}
+	// The location may be an empty mount point with a stray end record, or have received the descriptor of a concurrent first run.
+	if err := u.retryStorage(ctx, u.guard.checkDescriptor); err != nil {
+		return err
+	}
+	u.cursorTS, err = c.findCursor(ctx, findBackupRecord(status, c.BackupID).GetCursorTs())
+	if err != nil {
+		return err
 	}
 	if u.cursorTS != 0 {
 		u.reportEvent("resuming the backup in %s after %s", u.Store.GetLocation(), FormatTimestamp(u.cursorTS))
@@ -105,48 +120,28 @@ func (u *uploader) startBackup(ctx context.Context) error {
 	return u.retryStep(ctx, u.sendReport)
 }
 
-// openOwnCatalog returns the catalog of a continuous backup of this cluster. It creates one in an empty store, and turns a single backup
-// of this cluster into one.
-func (u *uploader) openOwnCatalog(ctx context.Context) (*catalog, error) {
-	if err := u.Store.CreateRoot(); err != nil {
-		return nil, err
-	}
-	names, err := u.listDirectory(ctx, "", "")
-	if err != nil {
-		return nil, err
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, descriptorName+".") }) // A killed first run.
-	c, clusterID := &catalog{Options: &u.Options}, getClusterID(u.session)
-	if slices.Contains(names, descriptorName) || slices.Contains(names, manifestName) {
-		c, err = u.openCatalog(ctx)
-		if err != nil {
-			return nil, err
+// findBackupRecord returns the record with backupID in status, or nil.
+func findBackupRecord(status *pb.GetStatusResponse, backupID string) *pb.BackupRecord {
+	for _, record := range status.Backups {
+		if record.BackupId == backupID {
+			return record
 		}
-		if c.ClusterID != clusterID {
-			return nil, fmt.Errorf("%s holds a backup of cluster %s, and this is cluster %s: choose an empty location", u.Store.GetLocation(),
-				c.ClusterID, clusterID)
-		}
-	} else if len(names) > 0 {
-		return nil, u.newOccupiedError(names[0])
 	}
-	if u.descriptor = c.descriptor; c.isContinuous() {
-		return c, nil
-	}
-	status, err := u.fetchStatus(ctx, u.session)
-	if err != nil {
-		return nil, err
-	}
-	u.descriptor = descriptor{
-		FormatVersion: FormatVersion, ClusterID: clusterID, BackupID: rand.Text(),
-		PromotionEpoch: status.Lineage.GetPromotionEpoch(), ReplacedClusterIDs: status.Lineage.GetReplacedClusterIds(),
-	}
-	c.descriptor = u.descriptor
-	return c, u.writeDescriptor(ctx)
+	return nil
 }
 
-func (u *uploader) writeDescriptor(ctx context.Context) error {
-	content, _ := json.Marshal(u.descriptor) // Every field is representable.
-	return u.putObject(ctx, descriptorName, append(content, '\n'))
+// findCursor returns the latest timestamp that the log is known to have reached, or 0 for a new backup. A listing alone could
+// name an earlier one, whose changes GC has deleted. The audit finds the objects that are really absent.
+func (c *catalog) findCursor(ctx context.Context, reportedTS kv.Timestamp) (kv.Timestamp, error) {
+	recordedTS, err := c.readRecordedEnd(ctx)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return 0, err
+	}
+	cursorTS, err := c.findLogEnd(ctx, max(recordedTS, reportedTS))
+	if cursorTS == 0 && len(c.bases) > 0 {
+		cursorTS = c.bases[len(c.bases)-1].timestamp
+	}
+	return cursorTS, err
 }
 
 // stopBackup stores the commits up to the present.
@@ -155,20 +150,22 @@ func (u *uploader) stopBackup(ctx context.Context) (kv.Timestamp, error) {
 	defer cancel()
 	stopTS, err := u.session.Meta.GetTimestamp(ctx)
 	if err == nil {
-		err = u.copyChanges(ctx, stopTS)
+		err = u.extendLog(ctx, stopTS)
 	}
 	if err == nil {
 		_, err = u.auditBackup(ctx)
 	}
 	if err == nil {
-		err = u.sendReport(ctx)
+		_ = u.sendReport(ctx) // The store alone decides what is restorable.
 	}
 	restorableTS := u.buildRecord().RestorableTs
 	switch {
-	case restorableTS == 0:
+	case restorableTS == 0 && err == nil:
 		return 0, errors.New("stopped before the first base was finished, so nothing can be restored: run the same command again")
-	case restorableTS < stopTS || stopTS == 0:
-		return 0, fmt.Errorf("stopped with the commits up to %s, and without the later ones (%v): run the same command again",
+	case restorableTS == 0:
+		return 0, fmt.Errorf("stopped without a base that is known to be usable (%v): run the same command again", err)
+	case restorableTS < stopTS || err != nil:
+		return 0, fmt.Errorf("stopped with the commits up to %s, and without proof of the later ones (%v): run the same command again",
 			FormatTimestamp(restorableTS), cmp.Or(err, errors.New("the log has a gap, and no base follows it")))
 	}
 	return restorableTS, nil
@@ -184,8 +181,8 @@ func (u *uploader) buildRecord() *pb.BackupRecord {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	record := &pb.BackupRecord{
-		BackupId: u.descriptor.BackupID, Location: strings.ToValidUTF8(u.Store.GetLocation(), "?"), RunTs: u.runTS, CursorTs: u.cursorTS,
-		RestorableTs: u.chainEndTS, Failure: formatFailure(cmp.Or(u.logErr, u.baseErr)),
+		BackupId: u.descriptor.BackupID, Location: u.formatLocation(), RunTs: u.runTS, CursorTs: u.cursorTS,
+		RestorableTs: u.chainEndTS, Failure: formatFailure(cmp.Or(u.logErr, u.baseErr)), IsMaintenanceFailing: u.baseErr != nil,
 	}
 	if u.baseTS != 0 && u.baseTS >= u.logStartTS {
 		record.RestorableTs = max(u.chainEndTS, u.cursorTS)
@@ -197,7 +194,7 @@ func (u *uploader) buildRecord() *pb.BackupRecord {
 func (u *uploader) skipLog(startTS kv.Timestamp) {
 	restorableTS := u.buildRecord().RestorableTs
 	u.updateState(func() { u.chainEndTS, u.logStartTS, u.cursorTS = restorableTS, startTS, startTS })
-	syncutil.SendSignal(u.gapSignal)
+	syncutil.SendSignal(u.auditSignal)
 }
 
 func (u *uploader) sendReport(ctx context.Context) error {
@@ -212,7 +209,7 @@ func (u *uploader) runReports(ctx context.Context) error {
 		err := u.sendReport(callContext)
 		cancel()
 		if kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) {
-			return errors.New(kv.ConvertError(err).Message)
+			return takeoverError(kv.ConvertError(err).Message)
 		} else if err != nil && ctx.Err() == nil {
 			u.reportRetry(err)
 		}

@@ -1,16 +1,17 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 )
 
 const (
@@ -18,99 +19,56 @@ const (
 	auditsPerInterval                  = 8
 	minAuditInterval, maxAuditInterval = 500 * time.Millisecond, 5 * time.Minute
 	maxBaseFailureDelay                = time.Minute
+	cursorPollInterval                 = 50 * time.Millisecond
 )
-
-var errForeignBackup = errors.New("another backup has replaced this one")
 
 // runBases takes each base when it is due, and expires old objects. It ends with ctx, or with errForeignBackup.
 func (u *uploader) runBases(ctx context.Context) error {
 	auditInterval := min(max(min(u.FullInterval, u.Retention)/auditsPerInterval, minAuditInterval), maxAuditInterval)
 	for failureDelay := time.Duration(0); ; {
-		err := u.maintainBases(ctx)
-		if ctx.Err() != nil || errors.Is(err, errForeignBackup) {
-			return err
+		baseErr, deletionErr := u.maintainBases(ctx)
+		if ctx.Err() != nil || errors.Is(baseErr, errForeignBackup) {
+			return baseErr
 		}
-		delay := auditInterval
-		if u.updateState(func() { u.baseErr = err }); err == nil {
+		err, delay := cmp.Or(baseErr, deletionErr), auditInterval
+		if u.updateState(func() { u.baseErr = err }); err != nil {
+			u.reportRetry(err)
+		}
+		if baseErr == nil {
 			failureDelay = 0
 		} else {
-			u.reportRetry(err)
 			failureDelay = min(max(2*failureDelay, minAuditInterval), maxBaseFailureDelay)
 			delay = failureDelay
 		}
 		select {
 		case <-time.After(delay):
-		case <-u.gapSignal:
+		case <-u.auditSignal:
 		case <-ctx.Done():
 			return nil
 		}
 	}
 }
 
-func (u *uploader) maintainBases(ctx context.Context) error {
+// maintainBases deletes first, because a base may need the space. A failed deletion does not prevent the base.
+func (u *uploader) maintainBases(ctx context.Context) (baseErr, deletionErr error) {
 	c, err := u.auditBackup(ctx)
 	if err != nil {
-		return err
+		return err, nil
 	}
-	var isDue bool
-	u.updateState(func() { isDue = u.baseTS == 0 || kv.GetTime(u.cursorTS).Sub(kv.GetTime(u.baseTS)) >= u.FullInterval })
-	if isDue {
-		if err := c.deleteUnfinishedBases(ctx, max(u.runTS, u.lastAttemptTS+1)); err != nil {
-			return err
-		}
-		if err := u.takeBase(ctx); err != nil {
-			return fmt.Errorf("take a base backup: %w", err)
-		}
-		c, err = u.auditBackup(ctx)
-		if err != nil {
-			return err
-		}
+	deletionErr = u.expireBackup(ctx, c)
+	if isDue, err := u.isBaseDue(ctx); !isDue {
+		return err, deletionErr
 	}
-	// The promoted cluster may have no backup yet, and the commits that it lacks have yet to be reconciled.
-	if err := c.checkPromotion(ctx); err != nil {
-		return fmt.Errorf("nothing expires: %w", err)
+	deletionErr = cmp.Or(deletionErr, c.deleteUnfinishedBases(ctx, max(u.runTS, u.lastAttemptTS+1)))
+	if err := u.takeBase(ctx); err != nil {
+		return fmt.Errorf("take a base backup: %w", err), deletionErr
 	}
-	if cutoffTime := kv.GetTime(u.getCursor()).Add(-u.Retention); cutoffTime.UnixMilli() > 0 {
-		return c.expireObjects(ctx, kv.NewTimestamp(cutoffTime))
-	}
-	return nil
+	_, err = u.auditBackup(ctx)
+	return err, deletionErr
 }
 
-// auditBackup finds out from the store what is restorable, and so notices objects that another program has deleted.
-func (u *uploader) auditBackup(ctx context.Context) (*catalog, error) {
-	cursorTS := u.getCursor()
-	names, err := u.listDirectory(ctx, "", "")
-	if err == nil && !slices.Contains(names, descriptorName) {
-		err = u.writeDescriptor(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	c, err := u.openCatalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if c.BackupID != u.descriptor.BackupID || c.ClusterID != u.descriptor.ClusterID {
-		return nil, fmt.Errorf("%w in %s, from cluster %s: choose an empty location", errForeignBackup, u.Store.GetLocation(), c.ClusterID)
-	}
-	base, err := c.findOptionalBase(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
-	var baseTS, chainEndTS kv.Timestamp
-	if base != nil {
-		chain, err := c.listChain(ctx, base.Timestamp, cursorTS)
-		if err != nil {
-			return nil, err
-		}
-		if chainEndTS = chain.endTS; chainEndTS >= cursorTS {
-			baseTS = base.Timestamp
-		}
-	}
-	u.updateState(func() { u.baseTS, u.chainEndTS = baseTS, chainEndTS })
-	return c, nil
-}
-
+// takeBase finishes a base only once the stored log has reached it. A recovery that gives up commits of the base then also
+// gives up commits of the log, which causes a gap.
 func (u *uploader) takeBase(ctx context.Context) error {
 	// A failure of the base also closes its snapshot, which must not hold back GC during a long outage of the store.
 	options := u.Options
@@ -124,9 +82,35 @@ func (u *uploader) takeBase(ctx context.Context) error {
 	}
 	defer snapshot.Close()
 	u.lastAttemptTS = kv.Timestamp(snapshot.GetTimestamp())
-	summary, err := options.copySnapshot(ctx, u.session, snapshot, formatBaseDirectory(u.lastAttemptTS, u.descriptor.ClusterID))
+	uptimeMs, err := u.fetchUptimeMs(ctx)
+	if err != nil {
+		return err
+	}
+	directory := formatBaseDirectory(u.lastAttemptTS, u.descriptor.ClusterID)
+	summary, err := options.copySnapshot(ctx, u.session, snapshot, directory, func(ctx context.Context) error {
+		if err := options.putObject(ctx, directory+uptimeRecordName, encodeJSON(uptimeRecord{uptimeMs})); err != nil {
+			return err
+		}
+		return u.waitForLog(ctx, &options, u.lastAttemptTS)
+	})
 	if err == nil {
 		u.reportEvent("stored a base with %d rows (%s) at %s", summary.RowCount, humanize.Bytes(uint64(summary.DataSize)), FormatTimestamp(summary.Timestamp))
 	}
 	return err
+}
+
+// waitForLog returns once the cursor has reached ts. The cursor's advance counts as progress of job.
+func (u *uploader) waitForLog(ctx context.Context, job *Options, ts kv.Timestamp) error {
+	return job.retryStep(ctx, func(ctx context.Context) error {
+		for cursorTS := u.getCursor(); cursorTS < ts; {
+			if err := retry.Sleep(ctx, cursorPollInterval); err != nil {
+				return fmt.Errorf("the log has only reached %s: %w", FormatTimestamp(cursorTS), err)
+			}
+			if currentTS := u.getCursor(); currentTS > cursorTS {
+				cursorTS = currentTS
+				job.progress.recordProgress()
+			}
+		}
+		return nil
+	})
 }

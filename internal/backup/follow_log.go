@@ -3,8 +3,11 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/feed"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
@@ -19,18 +22,29 @@ func (u *uploader) getCursor() (cursorTS kv.Timestamp) {
 	return cursorTS
 }
 
-// runLog copies the changes until ctx ends. If the cluster no longer has those after the cursor, it leaves a gap.
+// errUnreadableBlock reports changes that the reader of the log would reject.
+var errUnreadableBlock = errors.New("no log object can hold the changes")
+
+// isHistoryLost reports whether err means that the log can never continue from where it is.
+func isHistoryLost(err error) bool {
+	return kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) || errors.Is(err, client.ErrSnapshotTooOld) ||
+		kv.HasCode(err, pb.Code_CODE_TOO_LARGE) || errors.Is(err, errUnreadableBlock)
+}
+
+// runLog copies the changes until ctx ends, or until errForeignBackup. If the log cannot continue at the cursor, it leaves a gap.
 func (u *uploader) runLog(ctx context.Context) error {
 	for {
 		startTS := u.getCursor()
-		err := u.copyChanges(ctx, 0)
+		err := u.extendLog(ctx, 0)
 		if ctx.Err() != nil {
 			return nil
+		} else if errors.Is(err, errForeignBackup) {
+			return err
 		}
 		// A recovery ends every running feed, and may still admit a new one.
-		if isTooOld := kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD); isTooOld && u.getCursor() != startTS {
+		if isLost := isHistoryLost(err); isLost && u.getCursor() != startTS {
 			continue
-		} else if isTooOld {
+		} else if isLost {
 			if currentTS, fetchErr := u.session.Meta.GetTimestamp(ctx); fetchErr == nil {
 				u.reportEvent("the log has a gap from %s to the next base, which starts now: %v", FormatTimestamp(startTS), err)
 				u.skipLog(currentTS)
@@ -50,44 +64,86 @@ func (u *uploader) recordLogResult(err error) {
 	}
 }
 
-// copyChanges stores the changes from the cursor to untilTS, or without an end if that is 0. It uploads one object at a time, so
-// the log has no gap when the process is killed.
-func (u *uploader) copyChanges(ctx context.Context, untilTS kv.Timestamp) error {
+// logSegment describes the changes that one feed copies to the log.
+type logSegment struct {
+	afterTS, untilTS kv.Timestamp // An untilTS of 0 is no end.
+	// If storedTS exceeds afterTS, the backup already has a base or a log object there, with which the changes must agree.
+	storedTS kv.Timestamp
+	// recordObject runs after each object is stored. After its failure, both are repeated.
+	recordObject func(context.Context, logEntry) error
+}
+
+// extendLog stores the changes from the cursor to untilTS, or without an end if that is 0.
+func (u *uploader) extendLog(ctx context.Context, untilTS kv.Timestamp) error {
+	return u.copyChanges(ctx, logSegment{afterTS: u.getCursor(), untilTS: untilTS, storedTS: u.resumedBaseTS,
+		recordObject: func(ctx context.Context, entry logEntry) error {
+			// The guard has just confirmed the location.
+			err := u.guard.Store.PutObject(ctx, endRecordName, encodeJSON(endRecord{u.descriptor, entry.untilTS}))
+			if err == nil {
+				u.updateState(func() { u.cursorTS = entry.untilTS })
+			}
+			return err
+		},
+	})
+}
+
+// openFeed returns a feed for segment. A recovery either fails the check of segment.storedTS, or ends that feed.
+func (u *uploader) openFeed(ctx context.Context, segment logSegment) (*feed.Feed, error) {
 	changeFeed, err := feed.NewFeed(u.session.Router, u.session.Meta, feed.Config{ConsumerName: "backup"})
+	if err != nil || segment.storedTS <= segment.afterTS {
+		return changeFeed, err
+	}
+	if err := readEmptyInterval(ctx, changeFeed, segment.afterTS); err != nil {
+		return nil, err
+	}
+	guard := historyGuard{session: u.session, ts: segment.storedTS}
+	return changeFeed, guard.checkHistory(ctx)
+}
+
+// copyChanges uploads one object at a time, so the log has no gap when the process is killed.
+func (u *uploader) copyChanges(ctx context.Context, segment logSegment) error {
+	changeFeed, err := u.openFeed(ctx, segment)
 	if err != nil {
 		return err
 	}
-	afterTS := u.getCursor()
+	feedContext, cancelFeed := context.WithCancel(ctx)
 	batches, feedErrs := make(chan feed.Batch, 1), make(chan error, 1)
+	defer func() {
+		cancelFeed()
+		for range batches { // The channel is closed when the feed has ended.
+		}
+	}()
 	go func() {
 		defer close(batches)
-		feedErrs <- changeFeed.Watch(ctx, afterTS, untilTS, func(batch feed.Batch) error {
+		feedErrs <- changeFeed.Watch(feedContext, segment.afterTS, segment.untilTS, func(batch feed.Batch) error {
 			batches <- batch
 			return nil
 		})
 	}()
 	ticker := time.NewTicker(flushInterval)
 	defer ticker.Stop()
-	writer := logWriter{uploader: u, entry: logEntry{afterTS, afterTS}}
+	writer := logWriter{uploader: u, entry: logEntry{segment.afterTS, segment.afterTS}, recordObject: segment.recordObject}
 	for {
 		select {
 		case <-ticker.C:
 		case batch, isOpen := <-batches:
 			if !isOpen {
-				writer.flushObject(ctx)
-				return cmp.Or(ctx.Err(), <-feedErrs)
+				return cmp.Or(writer.flushObject(ctx), <-feedErrs)
 			}
 			if writer.addBatch(batch); len(writer.block) < targetBlockSize {
 				continue
 			}
 		}
-		writer.flushObject(ctx)
+		if err := writer.flushObject(ctx); err != nil {
+			return err
+		}
 	}
 }
 
 // logWriter collects the changes of one log object at a time, and reuses its buffers.
 type logWriter struct {
 	uploader       *uploader
+	recordObject   func(context.Context, logEntry) error
 	entry          logEntry
 	block, content []byte
 }
@@ -99,20 +155,30 @@ func (w *logWriter) addBatch(batch feed.Batch) {
 	w.entry.untilTS = batch.ResolvedTS
 }
 
-// flushObject returns once the object is stored, or ctx has ended.
-func (w *logWriter) flushObject(ctx context.Context) {
+// flushObject retries every failure of the store until the object is stored, or ctx has ended.
+func (w *logWriter) flushObject(ctx context.Context) error {
+	if _, err := w.entry.validateBlock(w.block); err != nil {
+		return fmt.Errorf("%w: %w", errUnreadableBlock, err)
+	}
 	u, clusterID := w.uploader, w.uploader.descriptor.ClusterID
 	backoff := retry.Backoff{Initial: 50 * time.Millisecond, Maximum: maxFailureDelay}
 	for w.entry.untilTS > w.entry.afterTS && ctx.Err() == nil {
 		w.content = w.entry.encodeObject(w.content, clusterID, w.block)
 		err := u.Store.PutObject(ctx, w.entry.formatName(clusterID), w.content)
 		if err == nil {
-			u.updateState(func() { u.cursorTS, u.logErr = w.entry.untilTS, nil })
+			err = w.recordObject(ctx, w.entry)
+		}
+		switch {
+		case err == nil:
+			u.recordLogResult(nil)
 			w.entry.afterTS, w.block = w.entry.untilTS, w.block[:0]
-		} else if ctx.Err() == nil {
+		case errors.Is(err, errForeignBackup):
+			return err
+		case ctx.Err() == nil:
 			u.recordLogResult(err)
 			w.content = nil // An HTTP client may still read it.
 			_ = backoff.Wait(ctx)
 		}
 	}
+	return ctx.Err()
 }

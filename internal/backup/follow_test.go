@@ -207,7 +207,7 @@ func TestOutageBeyondTheHoldLetsGCAdvanceAndEndsWithANewBase(t *testing.T) {
 }
 
 func TestDeletedLogObjectShrinksTheWindowAndCausesANewBase(t *testing.T) {
-	runFixture(t, testcluster.Config{}, func(f *fixture) {
+	runFixture(t, newShortRetentionConfig(), func(f *fixture) {
 		f.options.Retention = 40 * time.Second // For an audit every 5 s.
 		f.startBackup()
 		var commits []kv.Timestamp
@@ -215,6 +215,7 @@ func TestDeletedLogObjectShrinksTheWindowAndCausesANewBase(t *testing.T) {
 			commits = append(commits, f.commitRows(fmt.Sprint("a=", index)))
 			f.waitForBackup(commits[index])
 		}
+		f.source.waitForStatus("GC has passed the commits", func(status *admin.Status) bool { return status.GCSafePoint > commits[2] })
 		requireSuccess(f.t, f.store.DeleteObject(f.t.Context(), f.findLogObject(commits[1])))
 		if window := f.listBackup().Windows[0]; window.LastTS < commits[0] || window.LastTS >= commits[1] {
 			f.t.Fatalf("window=%v: expected it to end between the commits %v", window, commits[:2])
@@ -298,7 +299,7 @@ func TestSingleBackupBecomesTheFirstBase(t *testing.T) {
 		f.requireRestore(middleTS)
 		waitUntil(f.t, "the single backup has expired", func() bool {
 			names, err := f.store.ListDirectory(f.t.Context(), "", "")
-			return err == nil && slices.Equal(names, []string{"backup.json", "base/", "log/"})
+			return err == nil && slices.Equal(names, []string{"backup.json", "base/", "end.json", "log/"})
 		})
 	})
 }
@@ -498,7 +499,7 @@ func TestRestoreWithLittleMemoryShrinksItsStepsOrNamesTheCommit(t *testing.T) {
 		target := startSite(f.t, testcluster.Config{StoreCount: 3, ConfigureNode: func(_ *testcluster.Node, config *node.Config) { config.MemoryLimit = 16 << 20 }})
 		_, err := f.restoreInto(f.t.Context(), target, 0, backup.Options{})
 		requireError(f.t, err, "needs stores with a higher --memory-limit")
-		_, err = f.restoreInto(f.t.Context(), target, largeTS-1, backup.Options{})
+		_, err = f.restoreInto(f.t.Context(), target, largeTS-1, backup.Options{ChangesTarget: true})
 		requireSuccess(f.t, err)
 		f.requireSourceRows(target, fittingTS)
 	})

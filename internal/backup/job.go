@@ -35,6 +35,8 @@ type Options struct {
 	Store        objectstore.Store
 	Concurrency  int           // Ranges in progress at once. 0 selects 4 for each store, and at most 32.
 	RetryTimeout time.Duration // How long the job may make no progress. 0 selects 2 minutes.
+	// ChangesTarget lets a restore continue an unfinished one that has another time, or another backup of the same cluster.
+	ChangesTarget bool
 	// The callbacks may be nil, and are called from many goroutines. ReportEvent receives a line for the operator.
 	ReportProgress func(Progress)
 	ReportEvent    func(line string)
@@ -55,6 +57,17 @@ type Summary struct {
 	FileSize    int64 `json:"file_bytes"`
 	ChangeCount int64 `json:"change_count,omitempty"` // The changes after the base that this run has read from the log.
 	IsResumed   bool  `json:"is_resumed,omitempty"`   // The restore continued an interrupted one.
+}
+
+// takeoverError ends a process that a later one has replaced.
+type takeoverError string
+
+func (e takeoverError) Error() string { return string(e) }
+
+// IsTakeover reports whether err has ended a backup or a restore because another process continues it.
+func IsTakeover(err error) bool {
+	_, isTakeover := errors.AsType[takeoverError](err)
+	return isTakeover
 }
 
 func (o *Options) startJob() {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/perkv/perkv/internal/feed"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/objectstore"
 )
@@ -23,8 +25,8 @@ const (
 	logDirectory = "log/"
 	logSuffix    = ".log"
 	hourLayout   = "2006-01-02T15/"
-	// maxLogBlockSize exceeds targetBlockSize by the largest batch of the feed, whose last commit may have kv.MaxTransactionSize bytes.
-	maxLogBlockSize = 256 << 20
+	// maxLogBlockSize exceeds targetBlockSize by the largest batch of the feed. A TiKV transaction has no limit of its own.
+	maxLogBlockSize = targetBlockSize + feed.MaxBatchSize
 )
 
 // logEntry names the log object with the changes in (afterTS, untilTS].
@@ -82,8 +84,20 @@ func (e logEntry) decodeObject(content []byte, clusterID string) (block logBlock
 	if size, err := s2.DecodedLen(compressed); !hasHeader || err != nil || size > maxLogBlockSize {
 		return block, errors.New("the header differs from the name, or the block size is invalid")
 	}
-	block.encoded, err = s2.Decode(nil, compressed)
-	for unread, minCommitTS := block.encoded, e.afterTS+1; err == nil && len(unread) > 0; block.changeCount++ {
+	encoded, err := s2.Decode(nil, compressed)
+	if err != nil {
+		return block, err
+	}
+	return e.validateBlock(encoded)
+}
+
+// validateBlock checks the changes in encoded. The writer calls it too, so that it stores nothing that the reader rejects.
+func (e logEntry) validateBlock(encoded []byte) (block logBlock, err error) {
+	if len(encoded) > maxLogBlockSize {
+		return block, fmt.Errorf("the block has %d bytes: expected at most %d", len(encoded), maxLogBlockSize)
+	}
+	block.encoded = encoded
+	for unread, minCommitTS := encoded, e.afterTS+1; len(unread) > 0; block.changeCount++ {
 		var change kv.Change
 		remainder, isValid := kv.CutChange(unread, &change)
 		if !isValid || change.CommitTS < minCommitTS || change.CommitTS > e.untilTS || kv.ValidateRow(nil, change.Key, change.Value) != nil {
@@ -91,12 +105,12 @@ func (e logEntry) decodeObject(content []byte, clusterID string) (block logBlock
 		}
 		unread, minCommitTS, block.dataSize = remainder, change.CommitTS, block.dataSize+int64(len(change.Key)+len(change.Value))
 	}
-	return block, err
+	return block, nil
 }
 
 func (c *catalog) readLogBlock(ctx context.Context, entry logEntry) (logBlock, error) {
 	name := entry.formatName(c.ClusterID)
-	content, err := c.getObject(ctx, name, 2*maxLogBlockSize, nil)
+	content, err := c.getObject(ctx, name, int64(s2.MaxEncodedLen(maxLogBlockSize))+maxDescriptorSize, nil)
 	if err != nil {
 		return logBlock{}, err
 	}
@@ -111,23 +125,36 @@ func (c *catalog) readLogBlock(ctx context.Context, entry logEntry) (logBlock, e
 type logChain struct {
 	entries []logEntry   // Each starts at or before the end of the previous one, and ends later.
 	endTS   kv.Timestamp // The start of the chain if it has no entry.
-	lastTS  kv.Timestamp // The end of the last listed object. It exceeds endTS if a gap follows the chain.
+	lastTS  kv.Timestamp // The end of the last listed object, or the recorded end. It exceeds endTS if a gap follows the chain.
+	// gapEndTS is the earliest start of a listed object after the gap, or 0.
+	gapEndTS kv.Timestamp
 }
 
 func (c *logChain) hasGap() bool { return c.lastTS > c.endTS }
 
 // addEntry takes the entries in the order of their ends.
 func (c *logChain) addEntry(entry logEntry) {
-	if c.lastTS = max(c.lastTS, entry.untilTS); entry.afterTS <= c.endTS && entry.untilTS > c.endTS {
-		c.entries, c.endTS = append(c.entries, entry), entry.untilTS
+	c.lastTS = max(c.lastTS, entry.untilTS)
+	if entry.afterTS > c.endTS {
+		c.gapEndTS = min(cmp.Or(c.gapEndTS, entry.afterTS), entry.afterTS)
+	} else if entry.untilTS > c.endTS {
+		c.entries, c.endTS, c.gapEndTS = append(c.entries, entry), entry.untilTS, 0
 	}
 }
 
-// listChain returns the chain from afterTS to untilTS, or to its end if that is earlier or untilTS is 0.
+// listChain returns the chain from afterTS to untilTS, or to its end if that is earlier or untilTS is 0. With an untilTS of 0, a
+// chain without a gap is the whole log.
 func (c *catalog) listChain(ctx context.Context, afterTS, untilTS kv.Timestamp) (*logChain, error) {
+	if untilTS == 0 {
+		return c.listWholeChain(ctx, afterTS)
+	}
 	chain := &logChain{endTS: afterTS, lastTS: afterTS}
+	return chain, c.completeChain(ctx, chain, untilTS)
+}
+
+func (c *catalog) completeChain(ctx context.Context, chain *logChain, untilTS kv.Timestamp) error {
 	if err := c.extendChain(ctx, chain, untilTS); err != nil || !chain.hasGap() {
-		return chain, err
+		return err
 	}
 	// A listing is not atomic, so it can miss an object that was written before one that it shows. The next one cannot.
 	lastTS := chain.lastTS
@@ -135,7 +162,7 @@ func (c *catalog) listChain(ctx context.Context, afterTS, untilTS kv.Timestamp) 
 	if chain.endTS >= lastTS {
 		chain.lastTS = chain.endTS
 	}
-	return chain, err
+	return err
 }
 
 func (c *catalog) extendChain(ctx context.Context, chain *logChain, untilTS kv.Timestamp) error {
@@ -144,7 +171,8 @@ func (c *catalog) extendChain(ctx context.Context, chain *logChain, untilTS kv.T
 	if err != nil {
 		return err
 	}
-	for _, hour := range hours {
+	// The hour of afterTS is listed even if the listing of the hours omits it.
+	for _, hour := range slices.Compact(append([]string{formatHour(afterTS)}, hours...)) {
 		names, err := c.listDirectory(ctx, logDirectory+hour, fmt.Sprintf("%020d", afterTS+1))
 		if err != nil {
 			return err
@@ -161,9 +189,9 @@ func (c *catalog) extendChain(ctx context.Context, chain *logChain, untilTS kv.T
 	return nil
 }
 
-// findLogEnd returns the end of the newest log object, or 0.
-func (c *catalog) findLogEnd(ctx context.Context) (kv.Timestamp, error) {
-	hours, err := c.listHours(ctx, "")
+// findLogEnd returns the end of the newest log object, or minTS if that is later.
+func (c *catalog) findLogEnd(ctx context.Context, minTS kv.Timestamp) (kv.Timestamp, error) {
+	hours, err := c.listHours(ctx, formatHour(minTS))
 	for _, hour := range slices.Backward(hours) {
 		names, err := c.listDirectory(ctx, logDirectory+hour, "")
 		if err != nil {
@@ -171,11 +199,11 @@ func (c *catalog) findLogEnd(ctx context.Context) (kv.Timestamp, error) {
 		}
 		for _, name := range slices.Backward(names) {
 			if entry, isValid := parseLogName(name, c.ClusterID); isValid {
-				return entry.untilTS, nil
+				return max(entry.untilTS, minTS), nil
 			}
 		}
 	}
-	return 0, err
+	return minTS, err
 }
 
 // listHours returns the directories of the log from firstHour on.

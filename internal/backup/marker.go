@@ -27,12 +27,13 @@ const (
 const (
 	markerLayout     = "cluster_id=%s timestamp=%d run=%s"
 	protectionLayout = " restore_ts=%d stage=%s applied_ts=%d safe_point=%d"
+	taskLayout       = " mode=%s target_ts=%d backup_id=%s" // Cluster version 2 ignores it.
 )
 
 // ErrNotEmpty reports that the cluster holds data that is not from the backup.
 var ErrNotEmpty = errors.New("cluster is not empty")
 
-var errTakenOver = errors.New("another process has taken over this restore")
+var errTakenOver error = takeoverError("another process has taken over this restore")
 
 // marker is the value of MarkerKey.
 type marker struct {
@@ -44,11 +45,16 @@ type marker struct {
 	stage     string
 	appliedTS kv.Timestamp // It is 0 in stageBase.
 	safePoint kv.Timestamp // From stageStandby on, the cluster's own timestamp below which its history is discarded.
+	task      restoreTask
 }
 
 func (m *marker) encodeValue() []byte {
 	value := fmt.Appendf(nil, markerLayout, m.clusterID, m.baseTS, m.run)
-	return fmt.Appendf(value, protectionLayout, m.restoreTS, m.stage, m.appliedTS, m.safePoint)
+	value = fmt.Appendf(value, protectionLayout, m.restoreTS, m.stage, m.appliedTS, m.safePoint)
+	if m.task.mode == "" {
+		return value
+	}
+	return fmt.Appendf(value, taskLayout, m.task.mode, m.task.targetTS, m.task.backupID)
 }
 
 // decodeMarker returns nil if the key has no value.
@@ -60,6 +66,9 @@ func decodeMarker(value []byte, hasValue bool, err error) (*marker, error) {
 	layout, fields := markerLayout, []any{&m.clusterID, &m.baseTS, &m.run}
 	if strings.Contains(string(value), " restore_ts=") {
 		layout, fields = layout+protectionLayout, append(fields, &m.restoreTS, &m.stage, &m.appliedTS, &m.safePoint)
+	}
+	if strings.Contains(string(value), " mode=") {
+		layout, fields = layout+taskLayout, append(fields, &m.task.mode, &m.task.targetTS, &m.task.backupID)
 	}
 	if _, err := fmt.Sscanf(string(value), layout, fields...); err != nil {
 		return nil, fmt.Errorf("%w: the key %q has the value %.100q, which is not from a restore: use a new cluster", ErrNotEmpty, MarkerKey, value)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,35 +23,32 @@ type RestoreOptions struct {
 type restorePlan struct {
 	base     *manifest // Nil if the cluster already has a base.
 	chain    *logChain
+	startTS  kv.Timestamp // The start of chain.
 	targetTS kv.Timestamp
 }
 
 // planRestore selects the newest usable base at or before targetTS, or that of the unfinished restore with the marker resumed.
 func (c *catalog) planRestore(ctx context.Context, targetTS kv.Timestamp, resumed *marker) (plan restorePlan, err error) {
-	var startTS kv.Timestamp
-	if resumed != nil {
-		if startTS = max(resumed.baseTS, resumed.appliedTS); targetTS != 0 && targetTS < startTS {
-			return plan, resumed.newPassedError(targetTS)
-		}
-	}
-	if resumed == nil || resumed.stage == stageBase {
-		plan.base, err = c.findBase(ctx, cmp.Or(startTS, targetTS))
-		switch {
-		case errors.Is(err, ErrDamaged) && resumed == nil && c.isContinuous():
-			return plan, fmt.Errorf("no base is usable, which is normal until `perkv backup --follow` has finished the first: %w", err)
-		case err != nil:
-			return plan, err
-		case resumed != nil && (plan.base == nil || plan.base.Timestamp != resumed.baseTS):
-			return plan, resumed.newOtherBackupError()
-		case plan.base == nil && targetTS == 0:
-			return plan, fmt.Errorf("%w: %s has no base yet: let `perkv backup --follow` finish one", ErrDamaged, c.Store.GetLocation())
-		case plan.base == nil:
-			return plan, c.newCoverageError(ctx, targetTS)
-		}
-		startTS = plan.base.Timestamp
-	}
-	plan.chain, err = c.listChain(ctx, startTS, targetTS)
 	switch {
+	case resumed == nil:
+		plan.base, err = c.selectBase(ctx, targetTS)
+	case targetTS != 0 && targetTS < max(resumed.baseTS, resumed.appliedTS):
+		err = resumed.newPassedError(targetTS)
+	case resumed.stage == stageBase:
+		plan.base, err = c.loadResumedBase(ctx, resumed)
+	default:
+		plan.startTS = resumed.appliedTS
+	}
+	if err != nil {
+		return plan, err
+	}
+	if plan.base != nil {
+		plan.startTS = plan.base.Timestamp
+	}
+	plan.chain, err = c.listChain(ctx, plan.startTS, targetTS)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return plan, fmt.Errorf("%w: the end of the log is unknown, so pass a time from --list in --at", err)
 	case err != nil:
 		return plan, err
 	case targetTS > plan.chain.endTS:
@@ -60,6 +58,35 @@ func (c *catalog) planRestore(ctx context.Context, targetTS kv.Timestamp, resume
 	}
 	plan.targetTS = cmp.Or(targetTS, plan.chain.endTS)
 	return plan, nil
+}
+
+func (c *catalog) selectBase(ctx context.Context, targetTS kv.Timestamp) (*manifest, error) {
+	base, err := c.findBase(ctx, targetTS)
+	switch {
+	case errors.Is(err, ErrDamaged) && c.isContinuous():
+		return nil, fmt.Errorf("no base is usable, which is normal until `perkv backup --follow` has finished the first: %w", err)
+	case err != nil || base != nil:
+		return base, err
+	case targetTS == 0:
+		return nil, fmt.Errorf("%w: %s has no base yet: let `perkv backup --follow` finish one", ErrDamaged, c.Store.GetLocation())
+	}
+	return nil, c.newCoverageError(ctx, targetTS)
+}
+
+// loadResumedBase returns the base that the restore with the marker resumed has begun to load.
+func (c *catalog) loadResumedBase(ctx context.Context, resumed *marker) (*manifest, error) {
+	entry := baseEntry{formatBaseDirectory(resumed.baseTS, c.ClusterID), resumed.baseTS}
+	if index := slices.IndexFunc(c.bases, func(listed baseEntry) bool { return listed.timestamp == resumed.baseTS }); index >= 0 {
+		entry = c.bases[index]
+	} else if !c.isContinuous() {
+		return nil, resumed.newOtherBackupError()
+	}
+	base, err := c.loadBase(ctx, entry)
+	if errors.Is(err, ErrDamaged) {
+		return nil, fmt.Errorf("the base at %s, which the unfinished restore loads, has expired or is unusable: restore into a new cluster: %w",
+			FormatTimestamp(resumed.baseTS), err)
+	}
+	return base, err
 }
 
 func (c *catalog) newGapError(chain *logChain) error {

@@ -26,13 +26,13 @@ const (
 	prefetchCount = 4
 )
 
-// replayStep holds whole commits of the source, which end at untilTS.
+// replayStep holds whole commits of the source, those in (afterTS, untilTS].
 type replayStep struct {
-	changes     []kv.Change
-	size        int64
-	objectCount int64 // The log objects that end in the step.
-	untilTS     kv.Timestamp
-	mutations   []*pb.Mutation
+	changes          []kv.Change
+	size             int64
+	objectCount      int64 // The log objects that end in the step.
+	afterTS, untilTS kv.Timestamp
+	mutations        []*pb.Mutation
 }
 
 func measureChanges(changes []kv.Change) (size int64) {
@@ -135,13 +135,13 @@ func (j *restoreJob) replayEntries(ctx context.Context, entries []logEntry, targ
 func (c *catalog) readSteps(
 	ctx context.Context, entries []logEntry, afterTS, targetTS kv.Timestamp, maxSize int64, addStep func(*replayStep) error,
 ) error {
-	step, startTS := &replayStep{untilTS: afterTS}, afterTS
+	step := &replayStep{afterTS: afterTS, untilTS: afterTS}
 	flushStep := func() error {
-		if step.untilTS == startTS {
+		if step.untilTS == step.afterTS {
 			return nil
 		}
 		flushed := step
-		step, startTS = &replayStep{untilTS: step.untilTS}, step.untilTS
+		step = &replayStep{afterTS: step.untilTS, untilTS: step.untilTS}
 		return addStep(flushed)
 	}
 	for group := range slices.Chunk(entries, prefetchCount) {
@@ -156,6 +156,10 @@ func (c *catalog) readSteps(
 		for index, entry := range group {
 			if errs[index] != nil {
 				return cmp.Or(flushStep(), errs[index])
+			}
+			if entry.afterTS > step.untilTS {
+				return fmt.Errorf("%w: the replay has reached %s, and the next log object starts after %s", ErrDamaged,
+					FormatTimestamp(step.untilTS), FormatTimestamp(entry.afterTS))
 			}
 			for remainder := blocks[index].listChanges(); len(remainder) > 0 && remainder[0].CommitTS <= targetTS; {
 				var commit []kv.Change
@@ -198,6 +202,9 @@ func (j *restoreJob) commitStep(ctx context.Context, step *replayStep) error {
 		current, err := readMarker(ctx, snapshot)
 		if err == nil {
 			err = j.checkOwner(current)
+		}
+		if err == nil && current.appliedTS < step.afterTS { // A recovery of this cluster can undo a step.
+			return fmt.Errorf("the marker has applied_ts=%d: expected at least %d, after which the next step starts", current.appliedTS, step.afterTS)
 		}
 		if err == nil && current.appliedTS < step.untilTS {
 			_, err = j.session.Coordinator.Commit(ctx, &coordinator.Transaction{

@@ -20,7 +20,8 @@ type restoreJob struct {
 	RestoreOptions
 	session   *admin.Session
 	catalog   *catalog
-	follows   bool // The cluster becomes a standby.
+	follows   bool        // The cluster becomes a standby.
+	task      restoreTask // prepareRestore resolves it.
 	rangeSize int64
 	stepSize  int64 // Of the replay.
 
@@ -48,12 +49,15 @@ func (j *restoreJob) runRestore(ctx context.Context, finish func(context.Context
 	if err != nil {
 		return Summary{}, err
 	}
-	err = j.claimCluster(ctx, plan)
-	if err == nil {
-		j.reporter = j.startReporter(ctx)
-		defer j.reporter.stopReports()
+	if err := j.claimCluster(ctx, plan); err != nil {
+		return Summary{}, err
 	}
-	if err == nil && j.marker.stage == stageBase {
+	j.reporter = j.startReporter(ctx)
+	defer j.reporter.stopReports()
+	if j.manifest != nil && j.manifest.Timestamp != j.marker.baseTS {
+		j.manifest = nil
+	}
+	if j.marker.stage == stageBase {
 		err = j.loadBase(ctx)
 	}
 	if err == nil && j.marker.stage == stageLog {
@@ -91,18 +95,30 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 		resumed = current
 		return j.checkCluster(ctx, transaction, current)
 	})
+	if err == nil {
+		j.task, err = j.resolveTask(resumed)
+	}
 	switch {
 	case err != nil:
 		return plan, err
-	case resumed != nil && (resumed.stage == stageStandby || resumed.stage == stageFinishing):
+	case resumed != nil && resumed.stage == stageStandby:
+		return plan, nil
+	case resumed != nil && resumed.stage == stageFinishing:
+		j.task.targetTS = resumed.appliedTS
 		return plan, nil
 	case resumed == nil && j.follows && status.Restore != nil && status.Restore.SourceClusterID == j.catalog.ClusterID:
 		j.recordPromotion(ctx, 0)
 		return plan, errors.New("the cluster has been promoted, or has finished a restore of this source: make a new cluster the standby")
 	}
-	plan, err = j.catalog.planRestore(ctx, j.TargetTS, resumed)
+	plan, err = j.catalog.planRestore(ctx, j.task.targetTS, resumed)
 	if err != nil {
 		return plan, err
+	}
+	if !j.follows {
+		j.task.targetTS = plan.targetTS
+	}
+	if resumed != nil && !j.follows {
+		j.reportEvent("continuing the unfinished restore to %s", FormatTimestamp(plan.targetTS))
 	}
 	if err := j.catalog.checkPromotion(ctx); err != nil && j.TargetTS == 0 {
 		j.reportEvent("%v", err)
@@ -149,15 +165,16 @@ func (j *restoreJob) claimCluster(ctx context.Context, plan restorePlan) error {
 		}
 		switch {
 		case current != nil:
+			if err := j.checkPlan(plan, current); err != nil {
+				return err
+			}
 			j.marker, j.isResumed = *current, j.isResumed || current.run != run
 		case plan.base == nil:
 			return errTakenOver // Another run has finished the restore since it was planned.
 		default:
 			j.marker = marker{clusterID: plan.base.ClusterID, baseTS: plan.base.Timestamp, stage: stageBase}
 		}
-		if j.marker.stage == stageBase && (plan.base == nil || plan.base.Timestamp != j.marker.baseTS) {
-			return j.marker.newOtherBackupError()
-		}
+		j.marker.task = j.task
 		if j.marker.run = run; j.marker.restoreTS == 0 {
 			j.marker.restoreTS = kv.Timestamp(transaction.GetTimestamp())
 		}
@@ -213,6 +230,21 @@ func (j *restoreJob) loadBase(ctx context.Context) error {
 }
 
 func (j *restoreJob) finishRestore(ctx context.Context) error {
+	if j.marker.appliedTS != j.task.targetTS {
+		return fmt.Errorf("the replay has ended at %s: expected %s", FormatTimestamp(j.marker.appliedTS), FormatTimestamp(j.task.targetTS))
+	}
+	err := j.retryStep(ctx, func(ctx context.Context) (err error) {
+		guard := historyGuard{session: j.session, startTS: j.marker.restoreTS}
+		if guard.ts, err = j.session.Meta.GetTimestamp(ctx); err != nil {
+			return err
+		}
+		return guard.checkHistory(ctx)
+	})
+	if kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) {
+		return fmt.Errorf("restored rows may be lost, so restore into a new cluster: %w", err)
+	} else if err != nil {
+		return err
+	}
 	if err := j.enterStage(ctx, stageFinishing); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -63,6 +64,40 @@ func (o *Options) readJSON(ctx context.Context, name string, maxSize int64, valu
 	return nil
 }
 
+func encodeJSON(value any) []byte {
+	content, _ := json.Marshal(value) // The records of a backup have only representable fields.
+	return append(content, '\n')
+}
+
+func (o *Options) hasObject(ctx context.Context, name string) (isPresent bool, err error) {
+	err = o.retryStorage(ctx, func(ctx context.Context) (err error) {
+		isPresent, err = o.Store.HasObject(ctx, name)
+		return err
+	})
+	return isPresent, err
+}
+
+// requireObject returns ErrDamaged if a read finds name absent.
+func (o *Options) requireObject(ctx context.Context, name string) error {
+	isPresent, err := o.hasObject(ctx, name)
+	if err == nil && !isPresent {
+		return fmt.Errorf("%w: %s is absent", ErrDamaged, objectstore.FormatLocation(o.Store, name))
+	}
+	return err
+}
+
+// findRootObject returns the name of an object that marks the store as a backup, or "" if reads find none.
+func (o *Options) findRootObject(ctx context.Context) (string, error) {
+	for _, name := range []string{descriptorName, endRecordName, manifestName} {
+		if isPresent, err := o.hasObject(ctx, name); err != nil {
+			return "", err
+		} else if isPresent {
+			return name, nil
+		}
+	}
+	return "", nil
+}
+
 func (o *Options) listDirectory(ctx context.Context, directory, startAfter string) (names []string, err error) {
 	err = o.retryStorage(ctx, func(ctx context.Context) (err error) {
 		names, err = o.Store.ListDirectory(ctx, directory, startAfter)
@@ -71,8 +106,15 @@ func (o *Options) listDirectory(ctx context.Context, directory, startAfter strin
 	return names, err
 }
 
+// deleteObjects tries every name unless the store is unavailable, and returns the first failure.
 func (o *Options) deleteObjects(ctx context.Context, directory string, names ...string) error {
-	return runInParallel(ctx, deletionConcurrency, len(names), func(ctx context.Context, index int) error {
-		return o.retryStorage(ctx, func(ctx context.Context) error { return o.Store.DeleteObject(ctx, directory+names[index]) })
+	errs := make([]error, len(names))
+	err := runInParallel(ctx, deletionConcurrency, len(names), func(ctx context.Context, index int) error {
+		errs[index] = o.retryStorage(ctx, func(ctx context.Context) error { return o.Store.DeleteObject(ctx, directory+names[index]) })
+		if isTransient(errs[index]) {
+			return errs[index]
+		}
+		return nil
 	})
+	return cmp.Or(err, cmp.Or(errs...))
 }

@@ -13,6 +13,8 @@ const (
 	targetBatchSize = 1 << 20
 	// maxCommitSize bounds the changes of one commit. Only previous values, which no write limit counts, can exceed it.
 	maxCommitSize = 1 << 30
+	// MaxBatchSize bounds the encoded changes of a Batch.
+	MaxBatchSize = targetBatchSize + maxCommitSize
 )
 
 func checkCommitSize(commitTS kv.Timestamp, size int64) error {

@@ -72,6 +72,7 @@ func (l *leader) computeLagMs(ts kv.Timestamp, progressUptimeMs uint64) uint64 {
 func (l *leader) listBackups(current state.State) (records []*pb.BackupRecord) {
 	for _, record := range current.Backups {
 		record = record.CloneVT()
+		record.UptimeMs = l.clock.readUptimeMs()
 		record.LagMs, records = l.computeLagMs(record.RestorableTs, record.ProgressUptimeMs), append(records, record)
 	}
 	return records
@@ -99,6 +100,8 @@ func (b statusBuilder) addBackups(backups []*pb.BackupRecord, restore *pb.Restor
 		if record.LagMs >= maxBackupLagMs {
 			b.addProblem("the backup to %s lags by %s: %s", record.Location, formatLag(record.LagMs), cmp.Or(record.Failure,
 				"run `perkv backup --follow` again unless it is taking a base backup or catching up, or end it with `perkv backup --unregister`"))
+		} else if record.IsMaintenanceFailing {
+			b.addProblem("the backup to %s fails to take a base or to expire old objects: %s", record.Location, record.Failure)
 		}
 	}
 	if restore.GetLagMs() >= maxBackupLagMs {

@@ -25,17 +25,19 @@ const (
 
 // BackupRecord describes one continuous backup.
 type BackupRecord struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	BackupId         string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	Location         string                 `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
-	RunTs            uint64                 `protobuf:"varint,3,opt,name=run_ts,json=runTs,proto3" json:"run_ts,omitempty"`                                    // The start of the process that uploads it. A later process replaces an earlier one.
-	CursorTs         uint64                 `protobuf:"varint,4,opt,name=cursor_ts,json=cursorTs,proto3" json:"cursor_ts,omitempty"`                           // The next log object starts after it.
-	RestorableTs     uint64                 `protobuf:"varint,5,opt,name=restorable_ts,json=restorableTs,proto3" json:"restorable_ts,omitempty"`               // The newest timestamp that a restore can reach, or 0.
-	Failure          string                 `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`                                              // Why the process makes no progress, or empty.
-	ProgressUptimeMs uint64                 `protobuf:"varint,7,opt,name=progress_uptime_ms,json=progressUptimeMs,proto3" json:"progress_uptime_ms,omitempty"` // Meta sets it when the record is created and when restorable_ts rises.
-	LagMs            uint64                 `protobuf:"varint,8,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`                                    // Only in a status.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	BackupId             string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	Location             string                 `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	RunTs                uint64                 `protobuf:"varint,3,opt,name=run_ts,json=runTs,proto3" json:"run_ts,omitempty"`                                                  // The start of the process that uploads it. A later process replaces an earlier one.
+	CursorTs             uint64                 `protobuf:"varint,4,opt,name=cursor_ts,json=cursorTs,proto3" json:"cursor_ts,omitempty"`                                         // The next log object starts after it.
+	RestorableTs         uint64                 `protobuf:"varint,5,opt,name=restorable_ts,json=restorableTs,proto3" json:"restorable_ts,omitempty"`                             // The newest timestamp that a restore can reach, or 0.
+	Failure              string                 `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`                                                            // Why the process makes no progress, or empty.
+	ProgressUptimeMs     uint64                 `protobuf:"varint,7,opt,name=progress_uptime_ms,json=progressUptimeMs,proto3" json:"progress_uptime_ms,omitempty"`               // Meta sets it when the record is created and when restorable_ts rises.
+	LagMs                uint64                 `protobuf:"varint,8,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`                                                  // Only in a status.
+	UptimeMs             uint64                 `protobuf:"varint,300,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`                                       // Only in a status: the present uptime of meta.
+	IsMaintenanceFailing bool                   `protobuf:"varint,301,opt,name=is_maintenance_failing,json=isMaintenanceFailing,proto3" json:"is_maintenance_failing,omitempty"` // The last audit, base or expiry has failed, although the log may advance.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BackupRecord) Reset() {
@@ -124,8 +126,23 @@ func (x *BackupRecord) GetLagMs() uint64 {
 	return 0
 }
 
-// ReportBackupRequest replaces the records with the same backup_id or location, and fails with CODE_KEY_EXISTS if one has a later
-// run_ts. If cursor_ts has risen, it also moves the backup's hold there.
+func (x *BackupRecord) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *BackupRecord) GetIsMaintenanceFailing() bool {
+	if x != nil {
+		return x.IsMaintenanceFailing
+	}
+	return false
+}
+
+// ReportBackupRequest replaces the record with the same backup_id. It fails with CODE_KEY_EXISTS if that has a later run_ts, or if
+// another backup has the same location (before cluster version 3, it replaces that one too).
+// If cursor_ts has risen, it also moves the backup's hold there.
 type ReportBackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        *BackupRecord          `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -421,7 +438,7 @@ var File_perkvpb_backup_proto protoreflect.FileDescriptor
 
 const file_perkvpb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x14perkvpb/backup.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xff\x01\n" +
+	"\x14perkvpb/backup.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xd4\x02\n" +
 	"\fBackupRecord\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12\x15\n" +
@@ -430,7 +447,9 @@ const file_perkvpb_backup_proto_rawDesc = "" +
 	"\rrestorable_ts\x18\x05 \x01(\x04R\frestorableTs\x12\x18\n" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12,\n" +
 	"\x12progress_uptime_ms\x18\a \x01(\x04R\x10progressUptimeMs\x12\x15\n" +
-	"\x06lag_ms\x18\b \x01(\x04R\x05lagMs\"\x89\x01\n" +
+	"\x06lag_ms\x18\b \x01(\x04R\x05lagMs\x12\x1c\n" +
+	"\tuptime_ms\x18\xac\x02 \x01(\x04R\buptimeMs\x125\n" +
+	"\x16is_maintenance_failing\x18\xad\x02 \x01(\bR\x14isMaintenanceFailing\"\x89\x01\n" +
 	"\x13ReportBackupRequest\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.perkv.cluster.BackupRecordR\x06record\x12\x1e\n" +
 	"\vhold_ttl_ms\x18\x02 \x01(\x04R\tholdTtlMs\x12\x1d\n" +

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -22,6 +23,9 @@ func (d Draft) recordBackup(request *pb.ReportBackupRequest) error {
 		switch {
 		case existing.BackupId != record.BackupId && existing.Location != record.Location:
 			others = append(others, existing)
+		case existing.BackupId != record.BackupId && !request.IsRemoval && d.IsActive(version.BackupIdentity):
+			return kv.NewError(pb.Code_CODE_KEY_EXISTS, "the cluster has another continuous backup to %s: give this one another path, or "+
+				"end the other with `perkv backup --unregister`", existing.Location)
 		case existing.RunTs > record.RunTs:
 			return kv.NewError(pb.Code_CODE_KEY_EXISTS, "another process has taken over the backup to %s", existing.Location)
 		default:

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/faultstore"
+	"github.com/perkv/perkv/internal/testutil/testtier"
+)
+
+// A TiKV client can commit more than kv.MaxTransactionSize bytes.
+func TestLogObjectWithACommitOf260MiBIsReadable(t *testing.T) {
+	testtier.RequireIntegration(t)
+	const changeCount = 260
+	entry, block, value := logEntry{1, 2}, make([]byte, 0, (changeCount+1)<<20), bytes.Repeat([]byte{1}, 1<<20)
+	for index := range changeCount {
+		block = kv.AppendChange(block, &kv.Change{Key: fmt.Append(nil, index), Value: value, CommitTS: 2})
+	}
+	if decoded, err := entry.decodeObject(entry.encodeObject(nil, "id", block), "id"); err != nil || decoded.changeCount != changeCount {
+		t.Fatalf("change_count=%d error=%v: expected %d", decoded.changeCount, err, changeCount)
+	}
+}
+
+func TestWriterRejectsABlockThatTheReaderWouldReject(t *testing.T) {
+	change := kv.Change{Key: []byte("a"), Value: make([]byte, kv.MaxValueSize+1), CommitTS: 2}
+	writer := logWriter{entry: logEntry{1, 2}, block: kv.AppendChange(nil, &change)}
+	if err := writer.flushObject(t.Context()); !errors.Is(err, errUnreadableBlock) || !isHistoryLost(err) {
+		t.Fatalf("error is %v: expected errUnreadableBlock, which causes a gap and a new base", err)
+	}
+}
+
+func TestReplayRejectsAnObjectThatDoesNotContinueTheLastStep(t *testing.T) {
+	c := &catalog{Options: &Options{Store: faultstore.NewStore()}, descriptor: descriptor{ClusterID: "id"}}
+	c.startJob()
+	entry := logEntry{5, 9}
+	if err := c.putObject(t.Context(), entry.formatName("id"), entry.encodeObject(nil, "id", nil)); err != nil {
+		t.Fatal(err)
+	}
+	for afterTS, expected := range map[kv.Timestamp]error{4: ErrDamaged, 5: nil} {
+		if err := c.readSteps(t.Context(), []logEntry{entry}, afterTS, 9, minStepSize, func(*replayStep) error { return nil }); !errors.Is(err, expected) {
+			t.Errorf("the replay after %d has the error %v: expected %v", afterTS, err, expected)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package backup_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/backup"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/faultstore"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
+)
+
+// interruptRestore cancels a restore of ts once it has loaded its base.
+func (f *fixture) interruptRestore(target *site, ts kv.Timestamp) {
+	f.t.Helper()
+	ctx, cancel := context.WithCancel(f.t.Context())
+	defer cancel()
+	store := f.store.NewView()
+	_, err := f.restoreInto(ctx, target, ts, onFirstProgress(backup.Options{Store: store}, backup.PhaseCompare, func() {
+		store.SetInterceptor(func(faultstore.Call) error { // The next call reads the log.
+			cancel()
+			return faultstore.ErrOutage
+		})
+	}))
+	requireErrorIs(f.t, err, context.Canceled)
+}
+
+// createBackupWithTwoBases returns the timestamp of a commit between the bases.
+func (f *fixture) createBackupWithTwoBases() kv.Timestamp {
+	f.commitRows("a=1")
+	running := f.startBackup()
+	middleTS := f.commitRows("between=1")
+	requireSuccess(f.t, running.stopProcess())
+	f.options.FullInterval = 3 * time.Second
+	running = f.startUploader()
+	waitUntil(f.t, "a second base is finished", func() bool { return len(f.listBackup().Bases) > 1 })
+	f.commitRows("a=2")
+	requireSuccess(f.t, running.stopProcess())
+	return middleTS
+}
+
+// One restore plans from the newer base. Before its claim, another loads the older one.
+func TestRestoreWhosePlanIsOutdatedAtItsClaimFails(t *testing.T) {
+	for _, changesTarget := range []bool{false, true} {
+		runFixture(t, testcluster.Config{}, func(f *fixture) {
+			middleTS, target := f.createBackupWithTwoBases(), startSite(f.t, testcluster.Config{})
+			var once sync.Once
+			_, err := f.restoreInto(f.t.Context(), target, 0, backup.Options{
+				ChangesTarget: changesTarget, ReportProgress: func(backup.Progress) { once.Do(func() { f.interruptRestore(target, middleTS) }) },
+			})
+			requireError(f.t, err, map[bool]string{false: "its unfinished restore leads to", true: "another restore has started"}[changesTarget])
+			_, err = f.restoreInto(f.t.Context(), target, middleTS, backup.Options{})
+			requireSuccess(f.t, err)
+			f.requireSourceRows(target, middleTS)
+		})
+	}
+}
+
+func TestRepeatedRestoreKeepsTheTimeOfItsFirstRun(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.commitRows("price=old")
+		f.startBackup()
+		goodTS := f.commitRows("price=good")
+		f.waitForBackup(goodTS)
+		atTarget, newestTarget := startSite(f.t, testcluster.Config{}), startSite(f.t, testcluster.Config{})
+		f.interruptRestore(atTarget, goodTS)
+		f.interruptRestore(newestTarget, 0)
+		badTS := f.commitRows("price=bad")
+		f.waitForBackup(badTS)
+
+		for _, ts := range []kv.Timestamp{badTS, 0} { // The first is a relative time that has been resolved again.
+			_, err := f.restoreInto(f.t.Context(), atTarget, ts, backup.Options{})
+			requireError(f.t, err, "finish it with --at")
+		}
+		_, err := backup.FollowBackup(f.t.Context(), atTarget.session, backup.Options{Store: f.store})
+		requireError(f.t, err, "finish it with --at")
+		_, err = f.restoreInto(f.t.Context(), atTarget, badTS, backup.Options{ChangesTarget: true})
+		requireSuccess(f.t, err)
+		f.requireSourceRows(atTarget, badTS)
+
+		summary, err := f.restoreInto(f.t.Context(), newestTarget, 0, backup.Options{})
+		if requireSuccess(f.t, err); summary.Timestamp >= badTS {
+			f.t.Fatalf("the repetition has restored %d: expected less than %d", summary.Timestamp, badTS)
+		}
+		f.requireSourceRows(newestTarget, goodTS)
+	})
+}
+
+func TestRepeatedRestoreRejectsAnotherBackupOfItsCluster(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.commitRows("a=1")
+		lastTS, target := f.createStoppedBackup(), startSite(f.t, testcluster.Config{})
+		f.interruptRestore(target, lastTS)
+		requireSuccess(f.t, backup.UnregisterBackup(f.t.Context(), f.source.session, f.store.GetLocation()))
+		f.store = faultstore.NewStore()
+		f.createStoppedBackup()
+		_, err := f.restoreInto(f.t.Context(), target, lastTS, backup.Options{})
+		requireError(f.t, err, "reads another backup of cluster")
+	})
+}
+
+func TestRepeatedRestoreNamesItsExpiredBase(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		middleTS, target := f.createBackupWithTwoBases(), startSite(f.t, testcluster.Config{})
+		ctx, cancel := context.WithCancel(f.t.Context())
+		defer cancel()
+		_, err := f.restoreInto(ctx, target, middleTS, onFirstProgress(backup.Options{}, backup.PhaseRestore, cancel))
+		requireErrorIs(f.t, err, context.Canceled)
+		f.options.Retention = time.Second
+		f.startUploader()
+		f.source.waitForStatus("the first base has expired", func(*admin.Status) bool { return f.listBackup().Bases[0].Timestamp > middleTS })
+		_, err = f.restoreInto(f.t.Context(), target, middleTS, backup.Options{})
+		requireError(f.t, err, "has expired or is unusable")
+	})
+}

@@ -64,7 +64,7 @@ func (c *Client) WatchChanges(ctx context.Context, start, end []byte, options Wa
 		}
 		config := feed.Config{
 			StartKey: start, EndKey: end, IncludesPreviousValue: options.IncludePreviousValue, ConsumerName: options.HoldName,
-			Monitor: feed.GetMonitor(ctx),
+			Monitor: feed.GetMonitor(ctx), EndsAtFence: true,
 		}
 		err := config.Monitor.RunFeed(ctx, c.connection.Meta, func(ctx context.Context) error {
 			return c.watchChanges(ctx, config, options, func(batch ChangeBatch) bool { return yield(batch, nil) })

@@ -12,8 +12,6 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/feed"
-	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/metaclient"
 )
 
 // idleResolvedInterval is the time between two printed resolved timestamps while nothing changes.
@@ -52,7 +50,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 		return errors.New("--after or --until is 0, which predates the cluster: omit --after to start now, and --until for no end")
 	}
 	return c.runRetryingSession(ctx, c.Timeout, func(session *admin.Session) error {
-		err := c.printChanges(ctx, session)
+		err := c.printChanges(ctx, session.Client)
 		switch {
 		case err == nil || ctx.Err() == nil:
 			return err
@@ -64,7 +62,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 }
 
 // printChanges waits for a failed range as long as it takes, because a large backlog is silent too. It warns after --timeout.
-func (c *watchCommand) printChanges(ctx context.Context, session *admin.Session) error {
+func (c *watchCommand) printChanges(ctx context.Context, database *client.Client) error {
 	monitor := feed.NewMonitor("")
 	warning := time.AfterFunc(c.Timeout, func() {
 		cause := "it is reading a large backlog, or a range is unavailable"
@@ -78,8 +76,7 @@ func (c *watchCommand) printChanges(ctx context.Context, session *admin.Session)
 	output := bufio.NewWriterSize(os.Stdout, 64<<10)
 	options := client.WatchOptions{After: c.After.value, Until: c.Until.value, IncludePreviousValue: c.PreviousValue}
 	var printTime time.Time
-	fence := fenceCheck{meta: session.Meta}
-	for batch, err := range session.Client.WatchChanges(feed.WithMonitor(ctx, monitor), c.Start.data, c.End.data, options) {
+	for batch, err := range database.WatchChanges(feed.WithMonitor(ctx, monitor), c.Start.data, c.End.data, options) {
 		if err != nil {
 			return err
 		}
@@ -90,30 +87,9 @@ func (c *watchCommand) printChanges(ctx context.Context, session *admin.Session)
 			}
 			printTime = time.Now()
 		}
-		if err := fence.checkCursor(ctx, batch.ResolvedTS); err != nil && batch.ResolvedTS != options.Until {
-			return err
-		}
 		warning.Reset(c.Timeout)
 	}
 	return nil
-}
-
-// fenceCheck ends a feed on a fenced cluster, which the command line can still read, once it has printed the commits.
-type fenceCheck struct {
-	meta  *metaclient.Client
-	endTS kv.Timestamp // It is 0, or was issued after the fence had become known.
-}
-
-func (f *fenceCheck) checkCursor(ctx context.Context, resolvedTS client.Timestamp) (err error) {
-	successorID := f.meta.GetCluster().Lineage.GetSuccessorClusterId()
-	if successorID != 0 && f.endTS == 0 {
-		f.endTS, err = f.meta.GetTimestamp(ctx)
-	}
-	if f.endTS == 0 || kv.Timestamp(resolvedTS) < f.endTS {
-		return err
-	}
-	return fmt.Errorf("`perkv promote` has replaced this cluster with cluster %s: watch that one, from a new snapshot",
-		admin.FormatClusterID(successorID))
 }
 
 // printBatch leaves the errors of its writes to Flush, which reports the first.

@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -40,6 +41,9 @@ const (
 	minGrownLength = kv.Timestamp(1000) << kv.LogicalBits
 )
 
+var errFenced = kv.NewError(pb.Code_CODE_UNAVAILABLE,
+	"`perkv promote` has replaced this cluster: watch the cluster that `perkv status` names, from a new snapshot")
+
 // Config selects the changes of a Feed.
 type Config struct {
 	StartKey, EndKey      []byte // An empty EndKey is unbounded.
@@ -48,6 +52,9 @@ type Config struct {
 	// A recovery of the span after StartTS ends the feed with CODE_SNAPSHOT_TOO_OLD. 0 selects the time of the first read.
 	StartTS kv.Timestamp
 	Monitor *Monitor // It may be nil.
+	// EndsAtFence makes Watch fail once it has delivered the commits of a cluster that a promotion has fenced. It then resolves no
+	// timestamp after the last of them, other than untilTS. The successor's safe point is above every such cursor.
+	EndsAtFence bool
 
 	// Watch sorts up to MemoryLimit bytes in memory, and up to SpillLimit bytes in a temporary file. Beyond both it reads a
 	// shorter interval. 0 selects a default, and a negative SpillLimit disables the file.
@@ -63,6 +70,7 @@ type Feed struct {
 	rangeCount int // In the span, as of the last read.
 	// The first read sets these. The stores compare them with the recoveries of their ranges.
 	firstAfterTS, startTS kv.Timestamp
+	isFenced              atomic.Bool // A store or meta has reported the fence of a promotion.
 }
 
 // NewFeed returns a Feed, or an error if the cluster's version has no change feed.
@@ -92,6 +100,9 @@ func (f *Feed) Watch(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver
 	var capacity int64         // The size at which the last sort overflowed.
 	for {
 		startTime := time.Now()
+		if f.meta.GetCluster().Lineage.GetSuccessorClusterId() != 0 { // The stores of cluster version 2 do not report it.
+			f.isFenced.Store(true)
+		}
 		currentTS, err := f.fetchTimestamp(ctx)
 		if err != nil {
 			return err
@@ -108,13 +119,16 @@ func (f *Feed) Watch(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver
 			}
 		}
 
-		size, err := f.deliverInterval(ctx, afterTS, endTS, deliver)
+		size, err := f.deliverInterval(ctx, afterTS, endTS, endTS == finalTS, deliver)
 		if overflow, hasOverflowed := errors.AsType[*overflowError](err); hasOverflowed {
 			maxLength, capacity = overflow.untilTS-afterTS, size
 			continue
 		}
 		if err != nil || endTS == finalTS {
 			return err
+		}
+		if f.hasPassedFence() && endTS == currentTS {
+			return errFenced
 		}
 		afterTS = endTS
 		if maxLength == 0 {
@@ -128,6 +142,8 @@ func (f *Feed) Watch(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver
 	}
 }
 
+func (f *Feed) hasPassedFence() bool { return f.config.EndsAtFence && f.isFenced.Load() }
+
 // fetchTimestamp returns a new timestamp. The Monitor counts the wait for it.
 func (f *Feed) fetchTimestamp(ctx context.Context) (kv.Timestamp, error) {
 	f.config.Monitor.BeginMetaCall()
@@ -136,8 +152,8 @@ func (f *Feed) fetchTimestamp(ctx context.Context) (kv.Timestamp, error) {
 }
 
 // deliverInterval delivers the changes in (afterTS, untilTS], and returns the bytes that it has read. After an
-// *overflowError it has delivered nothing.
-func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver func(Batch) error) (int64, error) {
+// *overflowError it has delivered nothing. isFinal reports that the consumer has selected untilTS.
+func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, isFinal bool, deliver func(Batch) error) (int64, error) {
 	sorter := newSorter(f.config, untilTS)
 	defer sorter.closeFile()
 	if err := f.ReadInterval(ctx, afterTS, untilTS, sorter.addBlock); err != nil {
@@ -153,5 +169,11 @@ func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestam
 	if err := sorter.visitChanges(builder.addChange); err != nil {
 		return sorter.totalSize, err
 	}
-	return sorter.totalSize, builder.flushBatch(untilTS)
+	switch {
+	case isFinal || !f.hasPassedFence():
+		return sorter.totalSize, builder.flushBatch(untilTS)
+	case len(builder.changes) > 0:
+		return sorter.totalSize, builder.flushBatch(builder.commitTS)
+	}
+	return sorter.totalSize, nil
 }

@@ -146,6 +146,9 @@ func (r *intervalRead) addPage(store routing.Store, spans []routedSpan, response
 	if response.SpanCount == 0 || int(response.SpanCount) > len(spans) {
 		return nil, errMalformedPage
 	}
+	if response.IsFenced {
+		r.feed.isFenced.Store(true)
+	}
 	remainders := response.Remainders
 	for index, covered := range spans[:response.SpanCount] {
 		if len(remainders) > 0 && int(remainders[0].SpanIndex) == index && remainders[0].Span != nil {

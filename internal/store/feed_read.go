@@ -211,6 +211,7 @@ func (c *changeRead) readSpans(page *mvcc.ChangePage) error {
 		}
 		var unread *pb.ChangeSpan
 		if state.err == nil {
+			c.response.IsFenced = c.response.IsFenced || state.view.descriptor.Restore.GetPhase() == pb.RestorePhase_RESTORE_PHASE_REPLACED
 			var err error
 			unread, err = page.ReadSpan(state.view.columns, span)
 			if !state.view.holdsSpan(span) {

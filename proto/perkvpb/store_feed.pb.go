@@ -195,7 +195,8 @@ type ReadChangesResponse struct {
 	Changes []byte                 `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"` // A change block of package kv.
 	// The page covers this many of the request's first spans, except for what is listed in remainders.
 	SpanCount     uint32                 `protobuf:"varint,2,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
-	Remainders    []*ChangeSpanRemainder `protobuf:"bytes,3,rep,name=remainders,proto3" json:"remainders,omitempty"` // By ascending span_index.
+	Remainders    []*ChangeSpanRemainder `protobuf:"bytes,3,rep,name=remainders,proto3" json:"remainders,omitempty"`              // By ascending span_index.
+	IsFenced      bool                   `protobuf:"varint,4,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"` // A promotion has fenced the range of a span.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +250,13 @@ func (x *ReadChangesResponse) GetRemainders() []*ChangeSpanRemainder {
 		return x.Remainders
 	}
 	return nil
+}
+
+func (x *ReadChangesResponse) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
 }
 
 // ChangeSpanRemainder is the part of a requested span that must be requested again.
@@ -331,14 +339,15 @@ const file_perkvpb_store_feed_proto_rawDesc = "" +
 	"ChangeSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1b\n" +
-	"\tresume_ts\x18\x03 \x01(\x04R\bresumeTs\"\x92\x01\n" +
+	"\tresume_ts\x18\x03 \x01(\x04R\bresumeTs\"\xaf\x01\n" +
 	"\x13ReadChangesResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
 	"span_count\x18\x02 \x01(\rR\tspanCount\x12B\n" +
 	"\n" +
 	"remainders\x18\x03 \x03(\v2\".perkv.cluster.ChangeSpanRemainderR\n" +
-	"remainders\"\x8f\x01\n" +
+	"remainders\x12\x1b\n" +
+	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\"\x8f\x01\n" +
 	"\x13ChangeSpanRemainder\x12\x1d\n" +
 	"\n" +
 	"span_index\x18\x01 \x01(\rR\tspanIndex\x12-\n" +

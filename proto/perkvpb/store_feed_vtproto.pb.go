@@ -83,6 +83,7 @@ func (m *ReadChangesResponse) CloneVT() *ReadChangesResponse {
 	}
 	r := new(ReadChangesResponse)
 	r.SpanCount = m.SpanCount
+	r.IsFenced = m.IsFenced
 	if rhs := m.Changes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -232,6 +233,9 @@ func (this *ReadChangesResponse) EqualVT(that *ReadChangesResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.IsFenced != that.IsFenced {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -441,6 +445,16 @@ func (m *ReadChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFenced {
+		i--
+		if m.IsFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Remainders) > 0 {
 		for iNdEx := len(m.Remainders) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Remainders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -603,6 +617,9 @@ func (m *ReadChangesResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsFenced {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1115,6 +1132,26 @@ func (m *ReadChangesResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1760,6 +1797,26 @@ func (m *ReadChangesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

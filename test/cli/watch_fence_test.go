@@ -16,8 +16,8 @@ func TestWatchOfAFencedPrimaryPrintsItsCommitsAndFails(t *testing.T) {
 	afterFlag := fmt.Sprint("--after=", lastTS-1)
 	running := p.source.startCommand("watch", afterFlag)
 	p.standby.runCommand("promote", "--source-endpoints", strings.Join(p.sourceCluster.Endpoints, ","))
-	p.source.waitForExit(running, 2, "`perkv promote` has replaced this cluster with cluster "+p.standbyID+": watch that one")
-	if output := p.source.waitForExit(p.source.startCommand("watch", afterFlag), 2, "watch that one"); !strings.Contains(output, "step\tlast") {
+	p.source.waitForExit(running, 2, "`perkv promote` has replaced this cluster: watch")
+	if output := p.source.waitForExit(p.source.startCommand("watch", afterFlag), 2, "from a new snapshot"); !strings.Contains(output, "step\tlast") {
 		t.Errorf("a later watch has printed %q: expected the last commit", output)
 	}
 	p.source.runCommand("watch", afterFlag, fmt.Sprint("--until=", lastTS))

@@ -111,7 +111,7 @@ func (c *restoreCommand) followBackup(ctx context.Context, session *admin.Sessio
 }
 
 type promoteCommand struct {
-	NoWait               bool          `env:"-" help:"Promote at once, without the commits that 'perkv restore --follow' has yet to apply."`
+	NoWait               bool          `env:"-" help:"Promote at once, without the commits that 'perkv restore --follow' has yet to apply, or that a recovery has lost."`
 	SourceEndpoints      commaList     `help:"Addresses of the old primary's meta members. Makes that cluster read-only for ever, and then promotes with all of its commits."`
 	SourceCertsDirectory string        `type:"path" placeholder:"DIR" help:"Certificates for --source-endpoints. Default: --certs-directory."`
 	RetryTimeout         time.Duration `default:"2m" help:"Time without progress after which the command fails."`
@@ -148,9 +148,13 @@ func (c *promoteCommand) Run(ctx context.Context) error {
 		} else if promotion.IsSourceFenced {
 			sourceState = "That cluster is fenced."
 		}
+		endText := "the timestamp that its first promotion has printed"
+		if promotion.Timestamp != 0 {
+			endText = backup.FormatTimestamp(promotion.Timestamp)
+		}
 		return c.printLine(promotion, "Promoted to epoch %d with the commits of cluster %s up to %s.\n%s\n"+
 			"Give the applications --cluster-id %s, and start a backup to an empty location.", promotion.Epoch, promotion.SourceClusterID,
-			backup.FormatTimestamp(promotion.Timestamp), sourceState, admin.FormatClusterID(session.Meta.GetCluster().ClusterId))
+			endText, sourceState, admin.FormatClusterID(session.Meta.GetCluster().ClusterId))
 	})
 }
 

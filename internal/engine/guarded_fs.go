@@ -82,7 +82,11 @@ func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	if err != nil {
 		return nil, err
 	}
-	return &guardedTable{file, g.health, name}, nil
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &guardedTable{file, g.health, name, info.Size()}, nil
 }
 
 func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
@@ -132,6 +136,7 @@ type guardedTable struct {
 	vfs.File
 	health *healthMonitor
 	path   string
+	size   int64
 }
 
 func (g *guardedTable) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -146,7 +151,10 @@ func (g *guardedTable) ReadAt(buffer []byte, offset int64) (int, error) {
 	} else if errors.Is(err, syscall.EIO) {
 		g.health.reportFailure(fmt.Errorf("%w: %w", &TableError{g.path, fmt.Errorf("read at offset=%d", offset)}, err))
 	} else if err == nil {
-		err = VerifyLargeBlock(buffer, offset)
+		err = VerifyTableRead(buffer, offset, g.size, func(data []byte, offset int64) error {
+			_, err := g.ReadAt(data, offset)
+			return err
+		})
 	}
 	return size, err
 }

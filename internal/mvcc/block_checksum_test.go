@@ -13,7 +13,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// The test runs in real time, because the delay is CPU time: over a minute for each read without engine.VerifyLargeBlock.
+// The test runs in real time, because the delay is CPU time: over a minute for each read without engine.VerifyTableRead.
 func TestBitFlipInALargeValueIsDetectedAndRepairedQuickly(t *testing.T) {
 	const timeout = 20 * time.Second
 	value := make([]byte, 4<<20)

@@ -231,13 +231,13 @@ func (e *Engine) visitTable(table []byte, visit func(recordKey, value []byte) er
 // tableReader implements objstorage.Readable for a table in memory.
 type tableReader struct{ data []byte }
 
-func (t *tableReader) ReadAt(_ context.Context, buffer []byte, offset int64) error {
+func (t *tableReader) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
 	if offset < 0 || offset+int64(len(buffer)) > t.Size() {
 		return fmt.Errorf("%w: read of %d bytes at offset=%d of an ingested table of %d bytes",
 			ErrCorrupt, len(buffer), offset, t.Size())
 	}
 	copy(buffer, t.data[offset:])
-	return engine.VerifyLargeBlock(buffer, offset)
+	return engine.VerifyTableRead(buffer, offset, t.Size(), func(data []byte, offset int64) error { return t.ReadAt(ctx, data, offset) })
 }
 
 func (t *tableReader) Close() error { return nil }

@@ -52,9 +52,8 @@ func setTreeShape(memTableMiB, sublevelCount, baseMiB, multiplier int) optionsVa
 	}
 }
 
-func setBlockFormat(blockSize int, compression *sstable.CompressionProfile, isColumnar bool) optionsVariant {
+func setBlockFormat(blockSize int, compression *sstable.CompressionProfile) optionsVariant {
 	return func(options *pebble.Options) {
-		options.Experimental.EnableColumnarBlocks = func() bool { return isColumnar }
 		for level := range options.Levels {
 			options.Levels[level].BlockSize = blockSize
 			options.Levels[level].Compression = func() *sstable.CompressionProfile { return compression }
@@ -247,9 +246,8 @@ func BenchmarkSteadyState(b *testing.B) {
 			{"M512S4B2048X10", setTreeShape(512, 4, 2048, 10)},
 			{"M1024S4B1024X10", setTreeShape(1024, 4, 1024, 10)},
 			{"M1024S4B2048X10", setTreeShape(1024, 4, 2048, 10)},
-			{"Row8KSnappy", setBlockFormat(8<<10, sstable.SnappyCompression, false)},
-			{"Row4KUncompressed", setBlockFormat(4<<10, sstable.NoCompression, false)},
-			{"Columnar8KUncompressed", setBlockFormat(8<<10, sstable.NoCompression, true)},
+			{"Row8KSnappy", setBlockFormat(8<<10, sstable.SnappyCompression)},
+			{"Row4KUncompressed", setBlockFormat(4<<10, sstable.NoCompression)},
 		} {
 			b.Run(shape.name+"/"+variant.name, func(b *testing.B) { newWalletTree(b, shape, variant.adjustOptions).measureTransfers() })
 		}

@@ -30,10 +30,12 @@ type repairFixture struct {
 	tables    []pebble.SSTableInfo
 }
 
-func newRepairFixture(t *testing.T) *repairFixture {
+func newRepairFixture(t *testing.T) *repairFixture { return newRepairFixtureWithKeys(t, 1000) }
+
+func newRepairFixtureWithKeys(t *testing.T, keysPerRange int) *repairFixture {
 	f := newFixture(t)
 	for index, prefix := range []string{"a", "b", "c", "d"} {
-		f.writeKeys(prefix, 1000, uint64(10+index*3000))
+		f.writeKeys(prefix, keysPerRange, uint64(10+index*3000))
 	}
 	ranges, err := f.Split(newState(1, "", "b", 1),
 		[]*pb.RangeState{newState(2, "b", "c", 1), newState(3, "c", "d", 1), newState(4, "d", "", 1)})

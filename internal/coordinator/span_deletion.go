@@ -45,6 +45,13 @@ func WithDeletionObserver(ctx context.Context, observer DeletionObserver) contex
 	return context.WithValue(ctx, deletionObserverKey{}, observer)
 }
 
+type deletionBoundKey struct{}
+
+// WithDeletionBound returns a context whose DeleteSpan continues a deletion that began at boundTS, and so keeps every later row.
+func WithDeletionBound(ctx context.Context, boundTS kv.Timestamp) context.Context {
+	return context.WithValue(ctx, deletionBoundKey{}, boundTS)
+}
+
 // deletionState is one run of DeleteSpan. StartKey advances.
 type deletionState struct {
 	SpanDeletion
@@ -58,6 +65,10 @@ type deletionState struct {
 // DeleteSpan deletes with ordinary transactions at the priority of ctx, so older snapshots keep their rows. It is not atomic: after
 // an error, a part of the rows is deleted, and the last transaction may still commit.
 func (c *Coordinator) DeleteSpan(ctx context.Context, deletion SpanDeletion) error {
+	if boundTS, isContinued := ctx.Value(deletionBoundKey{}).(kv.Timestamp); isContinued {
+		deletion.BoundTS = max(min(deletion.BoundTS, boundTS), 1) // A scan takes 0 for no bound.
+		deletion.ArrivalTS = deletion.BoundTS
+	}
 	d := &deletionState{SpanDeletion: deletion, coordinator: c, keyLimit: DeletionKeyCount}
 	defer d.releaseReservation()
 	for backoff, progressTime := routing.NewBackoff(), time.Now(); ; {

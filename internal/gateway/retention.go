@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/coordinator"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
-
-// This file has the calls that decide how long data stays: holds, and the deletion of spans.
 
 // maxUnixSeconds is in the year 2106 as seconds, and in 1970 as milliseconds.
 const maxUnixSeconds = math.MaxUint32
@@ -53,34 +50,4 @@ func (s *service) DeleteHold(ctx context.Context, request *pb.DeleteHoldRequest)
 		return nil, err
 	}
 	return &pb.DeleteHoldResponse{}, database.DeleteHold(ctx, request.Name)
-}
-
-// DeleteRange stops after the first transaction that ends in the second half of its time, so that a long deletion continues without an error.
-func (s *service) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	if request.IsUnbounded != (len(request.EndKey) == 0) {
-		return nil, fmt.Errorf("%w: end_key has %d bytes and is_unbounded=%t: expected exactly one of the two",
-			client.ErrInvalidArgument, len(request.EndKey), request.IsUnbounded)
-	}
-	database, err := s.getClient(ctx)
-	if err != nil {
-		return nil, err
-	}
-	deadline, _ := ctx.Deadline() // limitTime has set it.
-	stopTime := deadline.Add(-time.Until(deadline) / 2)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	response := &pb.DeleteRangeResponse{}
-	err = database.DeleteRange(coordinator.WithDeletionObserver(ctx, func(keyCount int, nextKey []byte) {
-		response.DeletedCount += uint64(keyCount)
-		if time.Now().After(stopTime) {
-			response.ResumeKey = nextKey
-			cancel()
-		}
-	}), request.StartKey, request.EndKey)
-	if err == nil {
-		response.ResumeKey = nil
-	} else if response.ResumeKey == nil {
-		return nil, err
-	}
-	return response, nil
 }

@@ -77,7 +77,9 @@ func TestDeleteRangeResumesAfterHalfOfItsTimeout(t *testing.T) {
 			}
 			return simnet.Action{}
 		})
-		first, err := h.DeleteRange(t.Context(), &pb.DeleteRangeRequest{EndKey: []byte("c")})
+		begun, err := h.DeleteRange(t.Context(), &pb.DeleteRangeRequest{EndKey: []byte("c")})
+		requireSuccess(t, err)
+		first, err := h.DeleteRange(t.Context(), &pb.DeleteRangeRequest{StartKey: begun.ResumeKey, EndKey: []byte("c")})
 		requireSuccess(t, err)
 		connection, second := h.dialGRPCGo(), &pb.DeleteRangeResponse{}
 		defer connection.Close()

@@ -97,8 +97,8 @@ type GatewayClient interface {
 	CreateHold(context.Context, *CreateHoldRequest) (*CreateHoldResponse, error)
 	// DeleteHold ends a hold. Deleting an absent one succeeds.
 	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)
-	// DeleteRange deletes the rows of a span that were committed before the call, in many transactions of low priority. After an
-	// error with any reason, a part of them may be deleted.
+	// DeleteRange deletes the rows of a span that were committed before the first call, in many transactions of low priority. That call
+	// only returns a resume_key: repeat it until that is empty. After an error with any reason, a part of the rows may be deleted.
 	DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error)
 	// ExecuteCalls runs up to 128 independent calls concurrently, and answers when all have ended. It saves the cost of an
 	// HTTP request for each. The calls are neither ordered nor atomic together.
@@ -383,8 +383,8 @@ type GatewayHandler interface {
 	CreateHold(context.Context, *CreateHoldRequest) (*CreateHoldResponse, error)
 	// DeleteHold ends a hold. Deleting an absent one succeeds.
 	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)
-	// DeleteRange deletes the rows of a span that were committed before the call, in many transactions of low priority. After an
-	// error with any reason, a part of them may be deleted.
+	// DeleteRange deletes the rows of a span that were committed before the first call, in many transactions of low priority. That call
+	// only returns a resume_key: repeat it until that is empty. After an error with any reason, a part of the rows may be deleted.
 	DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error)
 	// ExecuteCalls runs up to 128 independent calls concurrently, and answers when all have ended. It saves the cost of an
 	// HTTP request for each. The calls are neither ordered nor atomic together.

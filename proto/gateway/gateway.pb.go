@@ -2246,7 +2246,7 @@ func (x *DeleteRangeRequest) GetIsUnbounded() bool {
 type DeleteRangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DeletedCount  uint64                 `protobuf:"varint,1,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
-	ResumeKey     []byte                 `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"` // Not empty if the call has run out of time. Repeat it with this start_key.
+	ResumeKey     []byte                 `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"` // Opaque. Unless it is empty, the deletion is unfinished: repeat the call with this start_key.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

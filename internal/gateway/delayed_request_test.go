@@ -1,0 +1,52 @@
+package gateway_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/gateway"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
+	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+func TestDelayedRequestsOfADeletionKeepLaterRows(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		_, err := h.executeOperations(newSetOperation("a", "old"), newSetOperation("b", "old"))
+		requireSuccess(t, err)
+		var requests []*pb.DeleteRangeRequest
+		for startKey := []byte("a"); len(startKey) > 0; {
+			requests = append(requests, &pb.DeleteRangeRequest{StartKey: startKey, EndKey: []byte("z")})
+			response, err := h.DeleteRange(t.Context(), requests[len(requests)-1])
+			requireSuccess(t, err)
+			startKey = response.ResumeKey
+		}
+		_, err = h.executeOperations(newSetOperation("a", "new"))
+		requireSuccess(t, err)
+		time.Sleep(time.Second)
+		for _, delayed := range requests { // The caller has given these attempts up, and ignores their responses.
+			_, err := h.DeleteRange(t.Context(), delayed)
+			requireSuccess(t, err)
+		}
+		page, err := h.ScanPage(t.Context(), &pb.ScanRequest{})
+		requireSuccess(t, err)
+		if len(page.Rows) != 1 || string(page.Rows[0].Value) != "new" {
+			t.Errorf("rows=%v: expected only the row that was written after the deletion", page.Rows)
+		}
+	})
+}
+
+func TestDelayedDeleteHoldKeepsALaterHoldOfThatName(t *testing.T) {
+	var violation error
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		request := &pb.DeleteHoldRequest{Name: "report"}
+		_, repetitionErr := h.DeleteHold(t.Context(), request)
+		_, creationErr := h.CreateHold(t.Context(), &pb.CreateHoldRequest{Name: request.Name, TtlMs: 60_000})
+		_, delayedErr := h.DeleteHold(t.Context(), request)
+		requireSuccess(t, errors.Join(repetitionErr, creationErr, delayedErr))
+		if h.listHolds()[request.Name] == 0 {
+			violation = errors.New("the delayed request has deleted the later hold")
+		}
+	})
+	knownbug.ExpectFailure(t, "the gateway cannot order delayed requests about a hold", func() error { return violation })
+}

@@ -45,11 +45,12 @@ func (f *fixture) runOverlappingBatches(wallets [][]byte, keyCount, workerCount 
 	}
 }
 
-// observeOverlapHomes calls observe with each request that goes to an overlap home.
+// observeOverlapHomes calls observe with each request of any client that goes to an overlap home.
 func (f *fixture) observeOverlapHomes(observe func(*pb.ExecuteBatchRequest)) {
-	f.filterFrames(transport.MethodExecuteBatch, func(frame simnet.FrameInfo) simnet.Action {
+	f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
 		request := new(pb.ExecuteBatchRequest)
-		if !frame.IsReply() && request.UnmarshalVT(frame.Payload) == nil && batch.IsOverlapHomeKey(request.SharedHomeKey) {
+		if frame.Method == transport.MethodExecuteBatch && !frame.IsReply() && request.UnmarshalVT(frame.Payload) == nil &&
+			batch.IsOverlapHomeKey(request.SharedHomeKey) {
 			observe(request)
 		}
 		return simnet.Action{}

@@ -20,10 +20,11 @@ import (
 // overlap home: a shared home at which they have one reservation for each key, and commit in groups.
 //
 // Two overlap homes with common keys would take turns too, and a home is the primary of its batches' locks. Each connected set of
-// overlapping keys therefore has one home, in the range of its lowest key. Clients agree on it without a message, and the outage of
-// a range stops no other set. See journal/bugs/batches-exhaust-the-wait-limit.md.
+// overlapping keys therefore has one home, in the range of its lowest key. A client knows only a part of a set, so it also adopts
+// a lower home that its batches meet at a key. Clients thus agree, and the outage of a range stops no other set.
+// See journal/bugs/batches-exhaust-the-wait-limit.md.
 const (
-	// MinOverlapKeyCount exceeds the contended keys of a transfer between two wallets.
+	// MinOverlapKeyCount exceeds the contended keys of one keyRole in a transfer between two wallets.
 	MinOverlapKeyCount = 3
 	// An attempt is slow after minSlowAttemptDuration plus slowRoundTripCount round trips.
 	minSlowAttemptDuration = 100 * time.Millisecond
@@ -65,6 +66,13 @@ func (s *overlapSet) findLiveRoot(now time.Time) *overlapSet {
 	return s
 }
 
+// offerLowestKey makes key the lowest of the root s, unless key is empty or unusable, or s has a lower one.
+func (s *overlapSet) offerLowestKey(key []byte, isUsable func(key []byte) bool) {
+	if len(key) > 0 && (s.lowestKey == nil || bytes.Compare(key, s.lowestKey) < 0) && isUsable(key) {
+		s.lowestKey = bytes.Clone(key)
+	}
+}
+
 // keyUse is the last attempt with a key that was slow or went to an overlap home.
 type keyUse struct {
 	batchIdentity uint64 // The same in all attempts of a batch.
@@ -101,18 +109,18 @@ func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable f
 		return nil
 	}
 	var lowest *overlapSet
-	var keys distinctKeyCounter
+	var keys overlapCounter
 	for _, operation := range operations {
 		hash := reservation.HashKey(operation.Key)
 		set := t.uses[hash].set.findLiveRoot(now)
 		if set != nil || isAddition(operation.Kind) { // A client with few callers knows only a part of the set.
-			keys.addKey(hash)
+			keys.addKey(operation.Kind, hash)
 		}
 		if set != nil && (lowest == nil || bytes.Compare(set.lowestKey, lowest.lowestKey) < 0) {
 			lowest = set
 		}
 	}
-	if lowest == nil || keys.count < MinOverlapKeyCount {
+	if lowest == nil || !keys.isOverlapping {
 		return nil
 	}
 	if !isUsable(lowest.lowestKey) {
@@ -122,16 +130,43 @@ func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable f
 	return lowest.lowestKey
 }
 
-// distinctKeyCounter counts distinct keys, up to MinOverlapKeyCount.
-type distinctKeyCounter struct {
-	hashes [MinOverlapKeyCount]reservation.KeyHash
-	count  int
+// keyRole is a class of operations. An entity often has one key of each, such as a balance, a counter, a status and a last entry.
+// Those are always used together, so they queue as one key does, and their batches need only the entity's own home.
+type keyRole int
+
+const (
+	roleWrite keyRole = iota
+	roleAddition
+	roleCounter
+	roleCondition
+	roleCount
+)
+
+func getKeyRole(kind pb.OperationKind) keyRole {
+	switch {
+	case isAddition(kind):
+		return roleAddition
+	case kind == pb.OperationKind_OPERATION_KIND_INSERT_SEQUENCED:
+		return roleCounter
+	case isCondition(kind):
+		return roleCondition
+	}
+	return roleWrite
 }
 
-func (c *distinctKeyCounter) addKey(hash reservation.KeyHash) {
-	if c.count < len(c.hashes) && !slices.Contains(c.hashes[:c.count], hash) {
-		c.hashes[c.count] = hash
-		c.count++
+// overlapCounter counts the distinct keys of each keyRole, until one has MinOverlapKeyCount.
+type overlapCounter struct {
+	hashes        [roleCount][MinOverlapKeyCount]reservation.KeyHash
+	counts        [roleCount]int
+	isOverlapping bool
+}
+
+func (c *overlapCounter) addKey(kind pb.OperationKind, hash reservation.KeyHash) {
+	role := getKeyRole(kind)
+	if !c.isOverlapping && !slices.Contains(c.hashes[role][:c.counts[role]], hash) {
+		c.hashes[role][c.counts[role]] = hash
+		c.counts[role]++
+		c.isOverlapping = c.counts[role] == MinOverlapKeyCount
 	}
 }
 
@@ -142,13 +177,14 @@ type overlapAttempt struct {
 	homeKey       []byte
 	// contendedRanks is pb.ExecuteBatchResponse.Ranks if the response has IsOverlapping. A client with few callers would not see
 	// the overlap among its own batches.
-	contendedRanks []uint32
-	hasFailed      bool // It timed out, or met a full queue.
-	isCommitted    bool
-	sequence       uint32
+	contendedRanks   []uint32
+	competingHomeKey []byte // pb.ExecuteBatchResponse.CompetingOverlapHomeKey.
+	hasFailed        bool   // It timed out, or met a full queue.
+	isCommitted      bool
+	sequence         uint32
 }
 
-// recordAttempt joins the keys in which attempt overlaps other batches in one set, if there are MinOverlapKeyCount of them. Batches
+// recordAttempt joins the keys in which attempt overlaps other batches in one set, if MinOverlapKeyCount have one role. Batches
 // at one ordinary home already commit together, so they do not count. A key for which isUsable returns false is not the lowest.
 func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key []byte) bool) {
 	use := keyUse{batchIdentity: attempt.batchIdentity, homeHash: reservation.HashKey(attempt.homeKey), time: time.Now()}
@@ -157,7 +193,7 @@ func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key [
 	defer t.mutex.Unlock()
 	t.makeRoom(len(attempt.operations), use.time)
 	var commonKeys [][]byte
-	var commonCount distinctKeyCounter
+	var commonCount overlapCounter
 	for index, operation := range attempt.operations {
 		hash := reservation.HashKey(operation.Key)
 		previous := t.uses[hash]
@@ -166,15 +202,18 @@ func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key [
 		isContended := index < len(attempt.contendedRanks) && attempt.contendedRanks[index] > 1
 		if isUsedByOther || isContended {
 			commonKeys = append(commonKeys, operation.Key)
-			commonCount.addKey(hash)
+			commonCount.addKey(operation.Kind, hash)
 		}
-		use.set = previous.set.findLiveRoot(use.time)
+		if use.set = previous.set.findLiveRoot(use.time); use.set != nil {
+			use.set.offerLowestKey(attempt.competingHomeKey, isUsable)
+		}
 		t.uses[hash] = use
 	}
-	if commonCount.count < MinOverlapKeyCount {
+	if !commonCount.isOverlapping {
 		return
 	}
 	set := t.joinKeys(commonKeys, use.time, isUsable)
+	set.offerLowestKey(attempt.competingHomeKey, isUsable)
 	isNeeded := !isAtOverlapHome && (attempt.hasFailed || use.time.After(t.probationEndTime))
 	if isAtOverlapHome && attempt.isCommitted {
 		set.meanSequence += (float64(attempt.sequence) - set.meanSequence) / sequenceSampleCount
@@ -210,9 +249,7 @@ func (t *overlapTable) joinKeys(keys [][]byte, now time.Time, isUsable func(key 
 		use := t.uses[hash]
 		use.set = root
 		t.uses[hash] = use
-		if (root.lowestKey == nil || bytes.Compare(key, root.lowestKey) < 0) && isUsable(key) {
-			root.lowestKey = bytes.Clone(key)
-		}
+		root.offerLowestKey(key, isUsable)
 	}
 	return root
 }
@@ -268,6 +305,7 @@ func (s *Sender) recordOverlap(
 	attempt := overlapAttempt{
 		operations: request.Operations, batchIdentity: cmp.Or(request.Priority, request.BatchId), homeKey: homeKey,
 		hasFailed: err != nil, isCommitted: err == nil && response.CommitTs != 0, sequence: response.Sequence,
+		competingHomeKey: response.CompetingOverlapHomeKey,
 	}
 	if response.IsOverlapping {
 		attempt.contendedRanks = response.Ranks

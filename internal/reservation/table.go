@@ -364,13 +364,13 @@ func (t *Table) Release(hash KeyHash, owner uint64) {
 	}
 }
 
-// GetCompetingPriority returns the priority of the oldest batch, not of owner, that holds or waits for the key, or 0.
-func (t *Table) GetCompetingPriority(hash KeyHash, owner uint64) (priority kv.Timestamp) {
+// FindCompetingBatch returns the priority and the home key of the oldest batch, not of owner, that holds or waits for the key, or 0 and nil.
+func (t *Table) FindCompetingBatch(hash KeyHash, owner uint64) (priority kv.Timestamp, homeKey []byte) {
 	shard := t.lockShard(hash)
 	defer shard.mutex.Unlock()
 	addTicket := func(ticket *Ticket) {
 		if !ticket.IsInteractive && ticket.Owner != owner && (priority == 0 || ticket.Priority < priority) {
-			priority = ticket.Priority
+			priority, homeKey = ticket.Priority, ticket.HomeKey
 		}
 	}
 	if queue := *shard.findLink(hash); queue != nil {
@@ -381,7 +381,7 @@ func (t *Table) GetCompetingPriority(hash KeyHash, owner uint64) (priority kv.Ti
 			}
 		}
 	}
-	return priority
+	return priority, homeKey
 }
 
 // IsHolder reports whether owner holds the key.

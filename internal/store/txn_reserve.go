@@ -129,7 +129,10 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 		if !hasWaited {
 			c.ranks.RecordContention(hash)
 			if read != nil {
-				read.CompetingPriority = c.reservations.GetCompetingPriority(hash, request.Owner)
+				priority, homeKey := c.reservations.FindCompetingBatch(hash, request.Owner)
+				if read.CompetingPriority = priority; batch.IsOverlapHomeKey(homeKey) {
+					read.CompetingOverlapHomeKey = homeKey
+				}
 			}
 			if request.MayRedirect &&
 				reservation.IsPreferredHome(key, c.ranks.GetRank(hash), request.HomeKey, request.HomeRank) {

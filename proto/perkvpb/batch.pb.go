@@ -360,11 +360,12 @@ type ExecuteBatchResponse struct {
 	// Empty, or for each operation 1 + the rank of its key, and 0 if that is unknown.
 	Ranks []uint32 `protobuf:"varint,7,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
 	// The next two fields follow a commit of an OperationsRequest with a queued key.
-	QueueIndex    uint32 `protobuf:"varint,211,opt,name=queue_index,json=queueIndex,proto3" json:"queue_index,omitempty"` // The batches that precede this one in its command.
-	QueuedKeyRank uint32 `protobuf:"varint,212,opt,name=queued_key_rank,json=queuedKeyRank,proto3" json:"queued_key_rank,omitempty"`
-	IsOverlapping bool   `protobuf:"varint,210,opt,name=is_overlapping,json=isOverlapping,proto3" json:"is_overlapping,omitempty"` // The batch has waited behind batches of other homes for several keys.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueIndex              uint32 `protobuf:"varint,211,opt,name=queue_index,json=queueIndex,proto3" json:"queue_index,omitempty"` // The batches that precede this one in its command.
+	QueuedKeyRank           uint32 `protobuf:"varint,212,opt,name=queued_key_rank,json=queuedKeyRank,proto3" json:"queued_key_rank,omitempty"`
+	IsOverlapping           bool   `protobuf:"varint,210,opt,name=is_overlapping,json=isOverlapping,proto3" json:"is_overlapping,omitempty"`                                  // The batch has waited behind batches of other homes for several keys.
+	CompetingOverlapHomeKey []byte `protobuf:"bytes,326,opt,name=competing_overlap_home_key,json=competingOverlapHomeKey,proto3" json:"competing_overlap_home_key,omitempty"` // The lowest of the ReservedKey fields of this name that the batch has met.
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ExecuteBatchResponse) Reset() {
@@ -465,6 +466,13 @@ func (x *ExecuteBatchResponse) GetIsOverlapping() bool {
 		return x.IsOverlapping
 	}
 	return false
+}
+
+func (x *ExecuteBatchResponse) GetCompetingOverlapHomeKey() []byte {
+	if x != nil {
+		return x.CompetingOverlapHomeKey
+	}
+	return nil
 }
 
 // OperationsRequest carries the operations of a batch that lie in one range, for a client that coordinates the batch. The leader
@@ -849,9 +857,10 @@ type ReservedKey struct {
 	Rank     uint32                 `protobuf:"varint,5,opt,name=rank,proto3" json:"rank,omitempty"`                          // 0 unless the key is hot.
 	IsBusy   bool                   `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`        // The key was not read, but may be reserved. The owner requests it again, or releases it.
 	// If the key was contended, the priority of the oldest batch of another home that held or waited for it, or 0. Always valid.
-	CompetingPriority uint64 `protobuf:"fixed64,7,opt,name=competing_priority,json=competingPriority,proto3" json:"competing_priority,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	CompetingPriority       uint64 `protobuf:"fixed64,7,opt,name=competing_priority,json=competingPriority,proto3" json:"competing_priority,omitempty"`
+	CompetingOverlapHomeKey []byte `protobuf:"bytes,326,opt,name=competing_overlap_home_key,json=competingOverlapHomeKey,proto3" json:"competing_overlap_home_key,omitempty"` // The home key of that batch, if it is an overlap home. Always valid.
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ReservedKey) Reset() {
@@ -931,6 +940,13 @@ func (x *ReservedKey) GetCompetingPriority() uint64 {
 		return x.CompetingPriority
 	}
 	return 0
+}
+
+func (x *ReservedKey) GetCompetingOverlapHomeKey() []byte {
+	if x != nil {
+		return x.CompetingOverlapHomeKey
+	}
+	return nil
 }
 
 // ReleaseKeysRequest ends the reservations and the waits of owner.
@@ -1178,7 +1194,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\fmay_redirect\x18\x06 \x01(\bR\vmayRedirect\x12&\n" +
 	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\x12'\n" +
 	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x129\n" +
-	"\x18partner_operation_number\x18\xc0\x02 \x01(\rR\x16partnerOperationNumber\"\x90\x03\n" +
+	"\x18partner_operation_number\x18\xc0\x02 \x01(\rR\x16partnerOperationNumber\"\xce\x03\n" +
 	"\x14ExecuteBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x06R\bcommitTs\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x16\n" +
@@ -1190,7 +1206,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\vqueue_index\x18\xd3\x01 \x01(\rR\n" +
 	"queueIndex\x12'\n" +
 	"\x0fqueued_key_rank\x18\xd4\x01 \x01(\rR\rqueuedKeyRank\x12&\n" +
-	"\x0eis_overlapping\x18\xd2\x01 \x01(\bR\risOverlapping\"\x9d\x03\n" +
+	"\x0eis_overlapping\x18\xd2\x01 \x01(\bR\risOverlapping\x12<\n" +
+	"\x1acompeting_overlap_home_key\x18\xc6\x02 \x01(\fR\x17competingOverlapHomeKey\"\x9d\x03\n" +
 	"\x11OperationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x06R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1227,7 +1244,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x0fskips_busy_keys\x18\v \x01(\bR\rskipsBusyKeys\"{\n" +
 	"\x13ReserveKeysResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1c.perkv.cluster.ReserveStatusR\x06status\x12.\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1a.perkv.cluster.ReservedKeyR\x04keys\"\xcb\x01\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1a.perkv.cluster.ReservedKeyR\x04keys\"\x89\x02\n" +
 	"\vReservedKey\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x17\n" +
@@ -1235,7 +1252,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x04 \x01(\x06R\bcommitTs\x12\x12\n" +
 	"\x04rank\x18\x05 \x01(\rR\x04rank\x12\x17\n" +
 	"\ais_busy\x18\x06 \x01(\bR\x06isBusy\x12-\n" +
-	"\x12competing_priority\x18\a \x01(\x06R\x11competingPriority\">\n" +
+	"\x12competing_priority\x18\a \x01(\x06R\x11competingPriority\x12<\n" +
+	"\x1acompeting_overlap_home_key\x18\xc6\x02 \x01(\fR\x17competingOverlapHomeKey\">\n" +
 	"\x12ReleaseKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\"g\n" +

@@ -121,6 +121,11 @@ func (m *ExecuteBatchResponse) CloneVT() *ExecuteBatchResponse {
 		copy(tmpContainer, rhs)
 		r.Ranks = tmpContainer
 	}
+	if rhs := m.CompetingOverlapHomeKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CompetingOverlapHomeKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -282,6 +287,11 @@ func (m *ReservedKey) CloneVT() *ReservedKey {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
+	}
+	if rhs := m.CompetingOverlapHomeKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CompetingOverlapHomeKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -535,6 +545,9 @@ func (this *ExecuteBatchResponse) EqualVT(that *ExecuteBatchResponse) bool {
 	if this.QueuedKeyRank != that.QueuedKeyRank {
 		return false
 	}
+	if string(this.CompetingOverlapHomeKey) != string(that.CompetingOverlapHomeKey) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -761,6 +774,9 @@ func (this *ReservedKey) EqualVT(that *ReservedKey) bool {
 		return false
 	}
 	if this.CompetingPriority != that.CompetingPriority {
+		return false
+	}
+	if string(this.CompetingOverlapHomeKey) != string(that.CompetingOverlapHomeKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1096,6 +1112,15 @@ func (m *ExecuteBatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CompetingOverlapHomeKey) > 0 {
+		i -= len(m.CompetingOverlapHomeKey)
+		copy(dAtA[i:], m.CompetingOverlapHomeKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompetingOverlapHomeKey)))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.QueuedKeyRank != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedKeyRank))
@@ -1583,6 +1608,15 @@ func (m *ReservedKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CompetingOverlapHomeKey) > 0 {
+		i -= len(m.CompetingOverlapHomeKey)
+		copy(dAtA[i:], m.CompetingOverlapHomeKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompetingOverlapHomeKey)))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.CompetingPriority != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CompetingPriority))
@@ -1960,6 +1994,10 @@ func (m *ExecuteBatchResponse) SizeVT() (n int) {
 	if m.QueuedKeyRank != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedKeyRank))
 	}
+	l = len(m.CompetingOverlapHomeKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2125,6 +2163,10 @@ func (m *ReservedKey) SizeVT() (n int) {
 	}
 	if m.CompetingPriority != 0 {
 		n += 9
+	}
+	l = len(m.CompetingOverlapHomeKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3045,6 +3087,40 @@ func (m *ExecuteBatchResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 326:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompetingOverlapHomeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompetingOverlapHomeKey = append(m.CompetingOverlapHomeKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.CompetingOverlapHomeKey == nil {
+				m.CompetingOverlapHomeKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4085,6 +4161,40 @@ func (m *ReservedKey) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CompetingPriority = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 326:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompetingOverlapHomeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompetingOverlapHomeKey = append(m.CompetingOverlapHomeKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.CompetingOverlapHomeKey == nil {
+				m.CompetingOverlapHomeKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5344,6 +5454,37 @@ func (m *ExecuteBatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 326:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompetingOverlapHomeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompetingOverlapHomeKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6368,6 +6509,37 @@ func (m *ReservedKey) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CompetingPriority = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 326:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompetingOverlapHomeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompetingOverlapHomeKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

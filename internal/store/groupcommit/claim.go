@@ -48,14 +48,15 @@ type claim struct {
 	readerCount int // The members that wait for claimReady.
 	cellIndex   int // In the running group, or 0.
 
-	priority           kv.Timestamp // That of the oldest member, while isRequested.
-	competingPriority  kv.Timestamp // See pb.ReservedKey.
-	mustYield          bool         // An older batch waits for the reservation that the request in flight returns.
-	mustYieldIfBlocked bool         // An older transaction waits for it.
-	isInBulkRequest    bool         // A member with usesBulkRequests has sent the latest request.
-	wasBusy            bool         // The previous request skipped the key.
-	wasGranted         bool         // A request was granted, and none has failed since.
-	isProtected        bool         // home.protectedMember needs the claim.
+	priority                kv.Timestamp // That of the oldest member, while isRequested.
+	competingPriority       kv.Timestamp // See pb.ReservedKey.
+	competingOverlapHomeKey []byte       // See pb.ReservedKey.
+	mustYield               bool         // An older batch waits for the reservation that the request in flight returns.
+	mustYieldIfBlocked      bool         // An older transaction waits for it.
+	isInBulkRequest         bool         // A member with usesBulkRequests has sent the latest request.
+	wasBusy                 bool         // The previous request skipped the key.
+	wasGranted              bool         // A request was granted, and none has failed since.
+	isProtected             bool         // home.protectedMember needs the claim.
 }
 
 // isRequested reports whether c holds or waits for its reservation outside a group.
@@ -185,7 +186,7 @@ func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse,
 	for index, c := range claims {
 		if hasRanks {
 			if c.read = response.Keys[index]; !c.wasBusy {
-				c.competingPriority = c.read.CompetingPriority
+				c.competingPriority, c.competingOverlapHomeKey = c.read.CompetingPriority, c.read.CompetingOverlapHomeKey
 			}
 			if c.rank, c.hasRank = c.read.Rank, true; c.rank > 0 {
 				h.Ranks.RecordPartner(h.hash, reservation.HashKey(c.key))

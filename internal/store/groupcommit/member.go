@@ -192,6 +192,16 @@ func (m *member) isOverlapping() bool {
 	return keyCount >= batch.MinOverlapKeyCount
 }
 
+// findCompetingOverlapHome returns the lowest overlap home that has competed for a claim of m, or nil.
+func (m *member) findCompetingOverlapHome() (lowestKey []byte) {
+	for _, c := range m.claims {
+		if c != nil && len(c.competingOverlapHomeKey) > 0 && (lowestKey == nil || bytes.Compare(c.competingOverlapHomeKey, lowestKey) < 0) {
+			lowestKey = c.competingOverlapHomeKey
+		}
+	}
+	return lowestKey
+}
+
 // setRanks teaches the client the ranks of m's keys, if any of them is hot or the client believes so.
 func (m *member) setRanks(homeRank uint32) {
 	hasRank := homeRank > 0 || m.request.HomeRank > 0
@@ -202,6 +212,7 @@ func (m *member) setRanks(homeRank uint32) {
 		return
 	}
 	m.response.Ranks, m.response.IsOverlapping = make([]uint32, len(m.KeyIndexes)), m.isOverlapping()
+	m.response.CompetingOverlapHomeKey = m.findCompetingOverlapHome()
 	for i, keyIndex := range m.KeyIndexes {
 		if c := m.claims[keyIndex]; c == nil {
 			m.response.Ranks[i] = 1 + homeRank

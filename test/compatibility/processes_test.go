@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"net/http"
 	"os"
@@ -20,29 +19,34 @@ import (
 	"github.com/perkv/perkv/internal/localcluster"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/testbinary"
+	"github.com/perkv/perkv/internal/version"
 )
 
 const (
-	// previousRelease is the commit of the release that this build must run beside.
-	previousRelease = "a125263f7b42e760dc6589919c270e391424f27a"
-	maxNodeCount    = 16
-	stepTimeout     = 2 * time.Minute
-	quotedLogSize   = 3 << 10
+	maxNodeCount  = 16
+	stepTimeout   = 2 * time.Minute
+	quotedLogSize = 3 << 10
 )
 
-var previousBinary = flag.String("previous-perkv", "", "path of the previous release's binary (default: build it from the git history)")
+// release is a commit that this build must run beside.
+type release struct {
+	commit            string
+	maxClusterVersion version.Version
+}
 
-// buildPreviousRelease returns the path of the binary of previousRelease. It skips the test outside a clone with that commit.
-func buildPreviousRelease(t *testing.T) string {
-	if *previousBinary != "" {
-		return *previousBinary
-	}
-	if output, err := exec.Command("git", "cat-file", "-e", previousRelease+"^{commit}").CombinedOutput(); err != nil {
-		t.Skipf("the test builds commit %s, so it needs git and a full clone (`git fetch --unshallow`): %v: %s", previousRelease, err, output)
+var (
+	firstUpgradableRelease = release{"a125263f7b42e760dc6589919c270e391424f27a", version.Version1}
+	previousRelease        = release{"469ac2b428ed69bbb70c7fd8cfab4880e9018aeb", version.Version2}
+)
+
+// buildRelease returns the path of the binary of built. It skips the test outside a clone with that commit.
+func buildRelease(t *testing.T, built release) string {
+	if output, err := exec.Command("git", "cat-file", "-e", built.commit+"^{commit}").CombinedOutput(); err != nil {
+		t.Skipf("the test builds commit %s, so it needs git and a full clone (`git fetch --unshallow`): %v: %s", built.commit, err, output)
 	}
 	directory := t.TempDir()
 	for _, arguments := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", filepath.Join(directory, "source.tar"), previousRelease},
+		{"git", "-C", "../..", "archive", "--output", filepath.Join(directory, "source.tar"), built.commit},
 		{"tar", "-C", directory, "-xf", filepath.Join(directory, "source.tar")},
 		{"go", "build", "-C", directory, "-buildvcs=false", "-o", "perkv", "./cmd/perkv"},
 	} {
@@ -57,6 +61,8 @@ func buildPreviousRelease(t *testing.T) string {
 type processCluster struct {
 	t                    *testing.T
 	oldBinary, newBinary string
+	oldRelease           release
+	initialVersion       version.Version
 	directory            string
 	basePort             int
 	endpoints            string
@@ -72,9 +78,10 @@ type processNode struct {
 	exited  chan struct{} // Nil while no process should run.
 }
 
-// startOldCluster starts and initializes three meta members and storeCount stores of the previous release.
-func startOldCluster(t *testing.T, storeCount int) *processCluster {
-	c := &processCluster{t: t, oldBinary: buildPreviousRelease(t), directory: t.TempDir()}
+// startOldCluster starts and initializes three meta members and storeCount stores of founder, and upgrades them to old
+// without a finalization.
+func startOldCluster(t *testing.T, founder, old release, storeCount int) *processCluster {
+	c := &processCluster{t: t, oldBinary: buildRelease(t, founder), oldRelease: old, initialVersion: founder.maxClusterVersion, directory: t.TempDir()}
 	c.newBinary = filepath.Join(c.directory, "perkv")
 	requireSuccess(t, testbinary.Build(c.newBinary))
 	ports, err := localcluster.ReservePorts(2 * maxNodeCount)
@@ -103,6 +110,12 @@ func startOldCluster(t *testing.T, storeCount int) *processCluster {
 	})
 	t.Cleanup(c.session.Close)
 	c.waitUntilHealthy()
+	if old != founder {
+		c.oldBinary = buildRelease(t, old)
+		for _, n := range c.nodes {
+			c.restartNode(n, syscall.SIGTERM, c.oldBinary)
+		}
+	}
 	return c
 }
 

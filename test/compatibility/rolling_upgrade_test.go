@@ -27,18 +27,29 @@ import (
 )
 
 const (
-	previousFormatVersion = 2
-	rangeChangeTimeout    = 15 * time.Second
+	rangeChangeTimeout = 15 * time.Second
 	// A store saves the meta members' log positions, as their witness, even before it registers.
 	witnessFiles  = "meta-positions$"
 	noFiles       = "^$"
-	rejectionText = "start the newer binary on the same data directory"
+	rejectionText = "start the newer binary on the (same )?data directory"
 )
 
 func TestRollingUpgradeUnderTheWalletMix(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	c := startOldCluster(t, 4)
+	for name, releases := range map[string][2]release{
+		"a125263":              {firstUpgradableRelease, firstUpgradableRelease},
+		"469ac2b4 unfinalized": {firstUpgradableRelease, previousRelease},
+		"469ac2b4":             {previousRelease, previousRelease},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runRollingUpgrade(t, startOldCluster(t, releases[0], releases[1], 4))
+		})
+	}
+}
+
+func runRollingUpgrade(t *testing.T, c *processCluster) {
 	member, store, removedStore := c.nodes[0], c.nodes[3], c.nodes[6]
 	lateMember, lateStore := c.createNode("meta"), c.createNode("store")
 	stopLoad := c.startWalletLoad()
@@ -50,7 +61,9 @@ func TestRollingUpgradeUnderTheWalletMix(t *testing.T) {
 		c.checkAllRanges()
 	}
 
-	c.requireRejectedNewCommands()
+	if c.initialVersion == version.Version1 {
+		c.requireRejectedNewCommands()
+	}
 	runStep("remove a store under the old release", func() { c.removeStore(removedStore) })
 	runStep("send snapshots from old nodes to new ones, which then lead and split beside old followers", func() {
 		newStore := c.createNode("store")
@@ -195,10 +208,11 @@ func (c *processCluster) moveLeaderTo(n *processNode) {
 // requireUpgradeState checks `upgrade status`: the state, each node's version and each directory's format.
 func (c *processCluster) requireUpgradeState(expectedState string) {
 	c.t.Helper()
-	expectedVersion, expectedFormat := version.Oldest, previousFormatVersion
+	expectedVersion := c.initialVersion
 	if expectedState == admin.UpgradeFinalized {
-		expectedVersion, expectedFormat = version.Latest, datadir.FormatVersion
+		expectedVersion = version.Latest
 	}
+	expectedFormat := int(expectedVersion) + 1
 	c.waitUntil("check the upgrade status", func(ctx context.Context) error {
 		output, err := c.runCommand(ctx, c.newBinary, "upgrade", "status", "--json")
 		if err != nil {
@@ -216,7 +230,7 @@ func (c *processCluster) requireUpgradeState(expectedState string) {
 			if format := c.readFormatVersion(n); format != expectedFormat {
 				c.t.Fatalf("%s has format_version=%d: expected %d", n.dataDirectory, format, expectedFormat)
 			}
-			expectedMaximum := map[string]version.Version{c.oldBinary: version.Oldest, c.newBinary: version.Latest}[n.binary]
+			expectedMaximum := map[string]version.Version{c.oldBinary: c.oldRelease.maxClusterVersion, c.newBinary: version.Latest}[n.binary]
 			if listed, _ := admin.FindNode(report.Nodes, n.address); listed.MaxClusterVersion != expectedMaximum || listed.Version == "" {
 				return fmt.Errorf("expected a build and max_cluster_version=%d for %s: %s", expectedMaximum, n.address, output)
 			}
@@ -243,7 +257,7 @@ func (c *processCluster) requireRejectedFinalization(downNodes ...*processNode) 
 	}
 }
 
-// requireRejectedNewCommands requires that each command that the previous release lacks names the finalization as its remedy.
+// requireRejectedNewCommands requires that each command that cluster version 1 lacks names the finalization as its remedy.
 func (c *processCluster) requireRejectedNewCommands() {
 	c.t.Helper()
 	for _, command := range []string{"settings set gc-retention 1h", "node maintain " + c.nodes[0].address, "incident acknowledge 1"} {

@@ -95,12 +95,12 @@ func runServer[Server server](
 	config.MaxConnectionCount, config.MaxOpenTableCount = descriptors.ConnectionCount, descriptors.TableCount
 	if flags.CertsDirectory != "" {
 		advertisedHost, _, _ := net.SplitHostPort(config.AdvertiseAddress) // resolveAddresses has validated it.
-		if config.ServerTLS, err = security.LoadServerConfig(flags.CertsDirectory, advertisedHost); err != nil {
+		credentials, err := security.LoadNodeCredentials(flags.CertsDirectory, advertisedHost)
+		if err != nil {
 			return configurationError{err}
 		}
-		if config.ClientTLS, err = security.LoadClientConfig(flags.CertsDirectory, security.RoleNode); err != nil {
-			return configurationError{err}
-		}
+		config.ServerTLS, config.ClientTLS, config.GetReloadFailure = credentials.Server, credentials.Client, credentials.GetReloadFailure
+		go credentials.WatchFiles(ctx)
 	}
 	if flags.PIDFile != "" {
 		pidFile, err := process.LockPIDFile(flags.PIDFile, pidFileTimeout)

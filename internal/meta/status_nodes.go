@@ -97,6 +97,7 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 		}
 		b.LockCount += status.Statistics.LockCount
 		b.HottestKeys, status.Statistics.HotKeys = append(b.HottestKeys, status.Statistics.HotKeys...), nil
+		b.addCertificateProblem("store", store.record, status.Statistics.CertificateFault)
 		b.addStoreProblem(store, stores, blockedMoves[store.NodeID], blockedRepairs[store.NodeID])
 	}
 	b.addBrokenLinks(stores)
@@ -105,6 +106,13 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 		func(x, y *pb.HotKey) int { return cmp.Compare(y.WritesPerSecond, x.WritesPerSecond) },
 	)
 	b.HottestKeys = b.HottestKeys[:min(len(b.HottestKeys), hottestCount)]
+}
+
+func (b statusBuilder) addCertificateProblem(role string, record *pb.NodeRecord, fault string) {
+	if fault != "" {
+		b.addProblem("%s %d at %s has rejected its certificate files, and uses earlier ones: correct them before you restart it or "+
+			"remove an authority: %.512s", role, record.NodeId, record.Address, fault)
+	}
 }
 
 // addStoreProblem adds the most important problem of store, if it has one. blockedRepairs anticipates the repair delay.

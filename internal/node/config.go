@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +32,7 @@ type Config struct {
 	MemoryLimit      int64       // In bytes. Caches, queues and log segments are sized from it; at least 32 MiB.
 	ServerTLS        *tls.Config // Nil selects plaintext.
 	ClientTLS        *tls.Config
+	GetReloadFailure func() string // Returns why the node has rejected its current certificate files. It may be nil.
 	Logger           *slog.Logger
 	Metrics          prometheus.Registerer
 	// The shares of process.DescriptorBudget. Zero selects the default of the transport or of the storage engine.
@@ -51,6 +53,14 @@ type Config struct {
 	PrefersLazyFollowers bool
 	// RelocatesAllLogs is multiraft.Config.RelocatesAllLogs, for a store.
 	RelocatesAllLogs bool
+}
+
+// DescribeCertificateFault returns why the node still uses earlier certificate files, or "".
+func (c *Config) DescribeCertificateFault() string {
+	if c.GetReloadFailure == nil {
+		return ""
+	}
+	return strings.ToValidUTF8(c.GetReloadFailure(), "?")
 }
 
 // CheckClusterID returns an error if storedID, which is 0 for an empty data directory, contradicts c.ClusterID.

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,11 +19,11 @@ import (
 // It requires a client certificate with a role. Each handshake uses the current content of the files. A node.crt
 // that lacks one of advertisedHosts is refused, at the start and at a reload.
 func LoadServerConfig(directory string, advertisedHosts ...string) (*tls.Config, error) {
-	loader, err := newCredentialLoader(directory, RoleNode.String, advertisedHosts...)
+	node, err := LoadNodeCredentials(directory, advertisedHosts...)
 	if err != nil {
 		return nil, err
 	}
-	return newServerConfig(loader), nil
+	return node.Server, nil
 }
 
 // LoadServiceConfigs returns the configurations with which a gateway or TiKV front end serves its callers and reaches
@@ -123,6 +125,12 @@ func (c *credentials) checkExpiry() error {
 	}
 }
 
+// hasRemoteHost reports whether the certificate lists a host that another machine can dial.
+func (c *credentials) hasRemoteHost() bool {
+	return slices.ContainsFunc(c.certificate.Leaf.DNSNames, func(name string) bool { return name != "localhost" }) ||
+		slices.ContainsFunc(c.certificate.Leaf.IPAddresses, func(address net.IP) bool { return !address.IsLoopback() })
+}
+
 func (c *credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
 	if len(chain) == 0 {
 		return errors.New("peer presented no certificate")
@@ -142,9 +150,15 @@ type credentialLoader struct {
 	selectName      func() string // Returns the name of the files for a reload.
 	advertisedHosts []string
 
-	mutex       sync.Mutex
-	current     *credentials
-	lastFailure string // The error of the previous reload, which is logged once.
+	lastFailure atomic.Value // The error of the previous reload as a string, which is logged once.
+
+	mutex   sync.Mutex // It serializes the reloads.
+	current *credentials
+}
+
+func (l *credentialLoader) getLastFailure() string {
+	failure, _ := l.lastFailure.Load().(string)
+	return failure
 }
 
 func newCredentialLoader(directory string, selectName func() string, advertisedHosts ...string) (*credentialLoader, error) {
@@ -161,9 +175,9 @@ func (l *credentialLoader) getCredentials() *credentials {
 	defer l.mutex.Unlock()
 	switch err := l.reloadFiles(); {
 	case err == nil:
-		l.lastFailure = ""
-	case err.Error() != l.lastFailure:
-		l.lastFailure = err.Error()
+		l.lastFailure.Store("")
+	case err.Error() != l.getLastFailure():
+		l.lastFailure.Store(err.Error())
 		slog.Error("certificate reload failed: the previous files stay in use", "directory", l.directory, "error", err)
 	}
 	return l.current
@@ -197,6 +211,9 @@ func (l *credentialLoader) reloadFiles() error {
 		if next.certificate.Leaf.VerifyHostname(host) != nil {
 			return fmt.Errorf("%s.crt lacks the advertised host %q: add it with perkv certs create --hosts", name, host)
 		}
+	}
+	if l.current != nil && isServerName(name) && len(l.advertisedHosts) == 0 && l.current.hasRemoteHost() && !next.hasRemoteHost() {
+		return fmt.Errorf("%s.crt has only loopback hosts, unlike the previous one: add the others with perkv certs create --hosts", name)
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(next.certificate.Certificate...))
 	if err == nil {

@@ -194,7 +194,7 @@ func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
 	statistics.UsedBytes, statistics.AvailableBytes = s.engine.GetDiskSize(), s.availableBytes.Load()
 	statistics.IsDiskFull, statistics.IsDiskSlow = s.isDiskFull.Load(), s.host.IsDiskSlow()
 	statistics.IsStopping, statistics.CpuCount = s.isStopping.Load(), uint32(runtime.GOMAXPROCS(0))
-	statistics.Version = s.config.DescribeVersion(s.directory)
+	statistics.Version, statistics.CertificateFault = s.config.DescribeVersion(s.directory), s.config.DescribeCertificateFault()
 	statistics.ReservedBytes = s.budget.lowThreshold.Load()
 	statistics.IsStalled = s.host.IsStalled() || s.host.HasStalledSnapshot()
 	statistics.IsCatchingUp = !s.host.HasCaughtUp() || s.checkQuarantine() != nil

@@ -287,6 +287,7 @@ type StoreStatistics struct {
 	IsStalled          bool                   `protobuf:"varint,30,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                                     // A log sync, an event loop or a write of a snapshot has been blocked for seconds.
 	ReservedBytes      uint64                 `protobuf:"varint,40,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`                         // The part of available_bytes that new replicas must leave for writes.
 	Version            *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`                                                          // A meta leader without negotiation copies it to the status as an unknown field.
+	CertificateFault   string                 `protobuf:"bytes,270,opt,name=certificate_fault,json=certificateFault,proto3" json:"certificate_fault,omitempty"`                // Why the store has rejected its current certificate files.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -459,6 +460,13 @@ func (x *StoreStatistics) GetVersion() *NodeVersion {
 		return x.Version
 	}
 	return nil
+}
+
+func (x *StoreStatistics) GetCertificateFault() string {
+	if x != nil {
+		return x.CertificateFault
+	}
+	return ""
 }
 
 // StoreHeartbeatRequest is sent several times a second, and at once after an election, split or membership change.
@@ -1099,7 +1107,7 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12&\n" +
-	"\x0fdisk_size_bytes\x18\x05 \x01(\x04R\rdiskSizeBytes\"\x9c\x06\n" +
+	"\x0fdisk_size_bytes\x18\x05 \x01(\x04R\rdiskSizeBytes\"\xca\x06\n" +
 	"\x0fStoreStatistics\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12\x1d\n" +
@@ -1127,7 +1135,8 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x1e \x01(\bR\tisStalled\x12%\n" +
 	"\x0ereserved_bytes\x18( \x01(\x04R\rreservedBytes\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversionJ\x04\b\x14\x10\x15\"\xdd\b\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\x12,\n" +
+	"\x11certificate_fault\x18\x8e\x02 \x01(\tR\x10certificateFaultJ\x04\b\x14\x10\x15\"\xdd\b\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +

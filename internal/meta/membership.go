@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -59,11 +60,9 @@ func (l *leader) joinCluster(
 }
 
 func (l *leader) removeNode(ctx context.Context, request *pb.RemoveNodeRequest, _ *pb.Empty) error {
-	if err := l.waitForStoreLiveness(ctx, request.NodeId); err != nil {
-		return err
-	}
 	current := l.getState()
-	if record := current.GetNode(request.NodeId); record != nil && record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE {
+	record := current.GetNode(request.NodeId)
+	if record != nil && record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE {
 		check := l.checkStoreRemoval
 		if record.IsMeta {
 			check = l.checkMemberRemoval
@@ -72,24 +71,15 @@ func (l *leader) removeNode(ctx context.Context, request *pb.RemoveNodeRequest, 
 			return err
 		}
 	}
-	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RequestRemoval{RequestRemoval: request.NodeId}})
+	if record != nil && !record.IsMeta && record.Phase != pb.NodePhase_NODE_PHASE_REMOVED && !current.IsActive(version.RemovalKeepsDisk) {
+		// RequestRemoval would give up the store's disk, so finishRemoval records the request once no range needs that disk.
+		return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_DrainNode{DrainNode: request.NodeId}})
+	}
+	return l.recordRemovalRequest(ctx, request.NodeId)
 }
 
-// waitForStoreLiveness returns once the store nodeID has sent another heartbeat or is recorded as down, because only the
-// removal of a store that is down declares it lost. It returns at once for any other node.
-func (l *leader) waitForStoreLiveness(ctx context.Context, nodeID kv.NodeID) error {
-	// A heartbeat that was in flight when the request arrived proves nothing.
-	minContactUptimeMs := l.clock.readUptimeMs() + uint64(tickInterval.Milliseconds())
-	for {
-		current := l.getState()
-		if current.CheckNode(nodeID, false) != nil || current.FindDownStore(nodeID) != nil ||
-			l.stores.getActivity(nodeID).contactUptimeMs > minContactUptimeMs {
-			return nil
-		}
-		if err := retry.Sleep(ctx, probeInterval); err != nil {
-			return err
-		}
-	}
+func (l *leader) recordRemovalRequest(ctx context.Context, nodeID kv.NodeID) error {
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RequestRemoval{RequestRemoval: nodeID}})
 }
 
 func (l *leader) checkStoreRemoval(ctx context.Context, current state.State, nodeID kv.NodeID) error {
@@ -267,9 +257,9 @@ func (l *leader) changeMembers(ctx context.Context, addNodeID, removeNodeID kv.N
 }
 
 func (l *leader) finishRemoval(ctx context.Context, nodeID kv.NodeID) error {
-	// A removal that began under data format 1 has no record of its request.
+	// A removal that began under data format 1, or before version.RemovalKeepsDisk was active, has no record of its request.
 	if record := l.getState().GetNode(nodeID); record.Phase == pb.NodePhase_NODE_PHASE_DRAINING && !record.WasDrained {
-		if err := l.removeNode(ctx, &pb.RemoveNodeRequest{NodeId: nodeID}, nil); err != nil {
+		if err := l.recordRemovalRequest(ctx, nodeID); err != nil {
 			return err
 		}
 	}

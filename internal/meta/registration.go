@@ -103,8 +103,9 @@ func (l *leader) registerStore(
 func (l *leader) recordImpliedRemoval(ctx context.Context, address string) error {
 	current := l.getState()
 	for _, record := range current.Nodes {
-		if record.Address == address && !record.WasDrained && current.WasRemovalRequested(record.NodeId) {
-			return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RequestRemoval{RequestRemoval: record.NodeId}})
+		if record.Address == address && record.Phase == pb.NodePhase_NODE_PHASE_REMOVED && !record.WasDrained &&
+			current.WasRemovalRequested(record.NodeId) {
+			return l.recordRemovalRequest(ctx, record.NodeId)
 		}
 	}
 	return nil

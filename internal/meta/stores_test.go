@@ -342,20 +342,3 @@ func TestRepairWaitsForACopyThatAdvances(t *testing.T) {
 		c.waitUntil("the range is repaired", time.Second, func() bool { return c.getStatus().UnderReplicatedRangeCount == 0 })
 	})
 }
-
-func TestRemovalOfAStoreThatHasJustStoppedDeclaresItLost(t *testing.T) {
-	runCluster(t, 1, func(c *testCluster) {
-		stores := c.startServing(nil, "a", "b", "c", "d", "e")
-		member, _ := c.findMembers()
-		for index, isStopped := range []bool{false, true} {
-			if isStopped {
-				stores[index].stopStore()
-			}
-			nodeID := stores[index].nodeID
-			c.requireSuccess(c.callLeader(transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: nodeID}, &pb.Empty{}))
-			if isLost := member.server.getLeader().getState().IsNodeLost(nodeID); isLost != isStopped {
-				c.Errorf("node_id=%d has is_lost=%t: expected %t", nodeID, isLost, isStopped)
-			}
-		}
-	})
-}

@@ -1916,8 +1916,11 @@ type ProbeMemberRequest struct {
 	IsDiskStale      bool                   `protobuf:"varint,21,opt,name=is_disk_stale,json=isDiskStale,proto3" json:"is_disk_stale,omitempty"`
 	Version          *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`
 	LeaderTerm       uint64                 `protobuf:"varint,120,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"` // If it is not 0, the caller leads and asks whether the receiver's start is confirmed.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The caller's address and applied voters, for a voter whose disk lists only members that have been replaced since.
+	Address       string   `protobuf:"bytes,250,opt,name=address,proto3" json:"address,omitempty"`
+	VoterIds      []uint64 `protobuf:"varint,251,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeMemberRequest) Reset() {
@@ -1983,6 +1986,20 @@ func (x *ProbeMemberRequest) GetLeaderTerm() uint64 {
 		return x.LeaderTerm
 	}
 	return 0
+}
+
+func (x *ProbeMemberRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ProbeMemberRequest) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
 }
 
 type ProbeMemberResponse struct {
@@ -2525,14 +2542,16 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\rreport_backup\x18\xb6\x02 \x01(\v2\".perkv.cluster.ReportBackupRequestH\x00R\freportBackup\x12F\n" +
 	"\x0ereport_restore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordH\x00R\rreportRestore\x12@\n" +
 	"\x0erecord_lineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageH\x00R\rrecordLineageB\t\n" +
-	"\acommand\"\xd6\x01\n" +
+	"\acommand\"\x8f\x02\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
 	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\x12\"\n" +
 	"\ris_disk_stale\x18\x15 \x01(\bR\visDiskStale\x124\n" +
 	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\x12\x1f\n" +
 	"\vleader_term\x18x \x01(\x04R\n" +
-	"leaderTerm\"\xd8\b\n" +
+	"leaderTerm\x12\x19\n" +
+	"\aaddress\x18\xfa\x01 \x01(\tR\aaddress\x12\x1c\n" +
+	"\tvoter_ids\x18\xfb\x01 \x03(\x04R\bvoterIds\"\xd8\b\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +

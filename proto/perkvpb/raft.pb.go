@@ -38,7 +38,8 @@ type RaftHeartbeat struct {
 	DiskState         uint32                 `protobuf:"varint,10,opt,name=disk_state,json=diskState,proto3" json:"disk_state,omitempty"`                          // A multiraft.DiskState.
 	WasStuckLeader    bool                   `protobuf:"varint,11,opt,name=was_stuck_leader,json=wasStuckLeader,proto3" json:"was_stuck_leader,omitempty"`         // The sender recently stepped down because its entries reached no quorum.
 	Probe             *RoundTripProbe        `protobuf:"bytes,280,opt,name=probe,proto3" json:"probe,omitempty"`
-	SyncLatencyUs     uint32                 `protobuf:"varint,281,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"` // Of the sender's log, or 0 if it has not synced recently.
+	SyncLatencyUs     uint32                 `protobuf:"varint,281,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`           // Of the sender's log, or 0 if it has not synced recently.
+	AwaitedNodeIds    []uint32               `protobuf:"varint,250,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"` // The required peers that have not responded to the sender since its restart.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -164,6 +165,13 @@ func (x *RaftHeartbeat) GetSyncLatencyUs() uint32 {
 	return 0
 }
 
+func (x *RaftHeartbeat) GetAwaitedNodeIds() []uint32 {
+	if x != nil {
+		return x.AwaitedNodeIds
+	}
+	return nil
+}
+
 // RaftPositionRequest asks which position of from_node_id the receiver remembers.
 type RaftPositionRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -175,8 +183,11 @@ type RaftPositionRequest struct {
 	// For each of group_ids, the term that the receiver syncs before it responds. The response then has only the terms of
 	// the log ends. A receiver that ignores this field reports its current terms.
 	PromisedTerms map[uint64]uint64 `protobuf:"bytes,130,rep,name=promised_terms,json=promisedTerms,proto3" json:"promised_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By group id, the version, plus 1, of a membership in which both nodes vote. The response includes such a group if the
+	// receiver has applied only older memberships.
+	MembershipVersions map[uint64]uint64 `protobuf:"bytes,250,rep,name=membership_versions,json=membershipVersions,proto3" json:"membership_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaftPositionRequest) Reset() {
@@ -247,6 +258,13 @@ func (x *RaftPositionRequest) GetGroupIds() []uint64 {
 func (x *RaftPositionRequest) GetPromisedTerms() map[uint64]uint64 {
 	if x != nil {
 		return x.PromisedTerms
+	}
+	return nil
+}
+
+func (x *RaftPositionRequest) GetMembershipVersions() map[uint64]uint64 {
+	if x != nil {
+		return x.MembershipVersions
 	}
 	return nil
 }
@@ -329,15 +347,16 @@ func (x *RaftPositionResponse) GetIsAwaitingPeer() bool {
 
 // RaftLogEnd is the last entry in the log of a replica.
 type RaftLogEnd struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	GroupId      uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	ReplicaId    uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Index        uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	CampaignTerm uint64                 `protobuf:"varint,5,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"` // The term in which the replica had voted for itself when its node last stopped, or 0.
-	CurrentTerm  uint64                 `protobuf:"varint,20,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
-	IsLost       bool                   `protobuf:"varint,21,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"` // The replica has lost entries up to this end.
-	Membership   *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`         // The last that the replica has applied. A fence omits it below five voters.
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	GroupId              uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId            uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term                 uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index                uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	CampaignTerm         uint64                 `protobuf:"varint,5,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"` // The term in which the replica had voted for itself when its node last stopped, or 0.
+	CurrentTerm          uint64                 `protobuf:"varint,20,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
+	IsLost               bool                   `protobuf:"varint,21,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`                                           // The replica has lost entries up to this end.
+	Membership           *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`                                                   // The last that the replica has applied. A fence omits it below five voters.
+	UnappliedMemberships []*Membership          `protobuf:"bytes,250,rep,name=unapplied_memberships,json=unappliedMemberships,proto3" json:"unapplied_memberships,omitempty"` // Of the later entries in the log. A fence omits them.
 	// The remaining fields are set only in groups of five or more voters.
 	IsSuspended   bool `protobuf:"varint,130,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"` // The replica has restarted, and cannot tell yet whether its disk has lost entries.
 	AwaitsVoter   bool `protobuf:"varint,131,opt,name=awaits_voter,json=awaitsVoter,proto3" json:"awaits_voter,omitempty"` // The replica is suspended, and a required voter has not responded to it.
@@ -427,6 +446,13 @@ func (x *RaftLogEnd) GetIsLost() bool {
 func (x *RaftLogEnd) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
+	}
+	return nil
+}
+
+func (x *RaftLogEnd) GetUnappliedMemberships() []*Membership {
+	if x != nil {
+		return x.UnappliedMemberships
 	}
 	return nil
 }
@@ -710,7 +736,7 @@ var File_perkvpb_raft_proto protoreflect.FileDescriptor
 
 const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\"\xbc\x04\n" +
+	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\"\xe7\x04\n" +
 	"\rRaftHeartbeat\x12)\n" +
 	"\x10needs_heartbeats\x18\x01 \x01(\bR\x0fneedsHeartbeats\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12\x1d\n" +
@@ -728,7 +754,8 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	" \x01(\rR\tdiskState\x12(\n" +
 	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\x124\n" +
 	"\x05probe\x18\x98\x02 \x01(\v2\x1d.perkv.cluster.RoundTripProbeR\x05probe\x12'\n" +
-	"\x0fsync_latency_us\x18\x99\x02 \x01(\rR\rsyncLatencyUs\"\xd8\x02\n" +
+	"\x0fsync_latency_us\x18\x99\x02 \x01(\rR\rsyncLatencyUs\x12)\n" +
+	"\x10awaited_node_ids\x18\xfa\x01 \x03(\rR\x0eawaitedNodeIds\"\x8d\x04\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -738,8 +765,12 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\fis_for_relay\x18\x1e \x01(\bR\n" +
 	"isForRelay\x12\x1b\n" +
 	"\tgroup_ids\x18\x1f \x03(\x04R\bgroupIds\x12]\n" +
-	"\x0epromised_terms\x18\x82\x01 \x03(\v25.perkv.cluster.RaftPositionRequest.PromisedTermsEntryR\rpromisedTerms\x1a@\n" +
+	"\x0epromised_terms\x18\x82\x01 \x03(\v25.perkv.cluster.RaftPositionRequest.PromisedTermsEntryR\rpromisedTerms\x12l\n" +
+	"\x13membership_versions\x18\xfa\x01 \x03(\v2:.perkv.cluster.RaftPositionRequest.MembershipVersionsEntryR\x12membershipVersions\x1a@\n" +
 	"\x12PromisedTermsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
+	"\x17MembershipVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x02\n" +
 	"\x14RaftPositionResponse\x126\n" +
@@ -747,7 +778,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\x12G\n" +
 	"\x11receiver_position\x18\x03 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12#\n" +
 	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\x12)\n" +
-	"\x10is_awaiting_peer\x18\x82\x01 \x01(\bR\x0eisAwaitingPeer\"\xd4\x02\n" +
+	"\x10is_awaiting_peer\x18\x82\x01 \x01(\bR\x0eisAwaitingPeer\"\xa5\x03\n" +
 	"\n" +
 	"RaftLogEnd\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
@@ -760,7 +791,8 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\ais_lost\x18\x15 \x01(\bR\x06isLost\x129\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x19.perkv.cluster.MembershipR\n" +
-	"membership\x12\"\n" +
+	"membership\x12O\n" +
+	"\x15unapplied_memberships\x18\xfa\x01 \x03(\v2\x19.perkv.cluster.MembershipR\x14unappliedMemberships\x12\"\n" +
 	"\fis_suspended\x18\x82\x01 \x01(\bR\visSuspended\x12\"\n" +
 	"\fawaits_voter\x18\x83\x01 \x01(\bR\vawaitsVoter\"\xf2\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
@@ -806,7 +838,7 @@ func file_perkvpb_raft_proto_rawDescGZIP() []byte {
 	return file_perkvpb_raft_proto_rawDescData
 }
 
-var file_perkvpb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_perkvpb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_perkvpb_raft_proto_goTypes = []any{
 	(*RaftHeartbeat)(nil),        // 0: perkv.cluster.RaftHeartbeat
 	(*RaftPositionRequest)(nil),  // 1: perkv.cluster.RaftPositionRequest
@@ -816,25 +848,28 @@ var file_perkvpb_raft_proto_goTypes = []any{
 	(*RaftSnapshotStart)(nil),    // 5: perkv.cluster.RaftSnapshotStart
 	(*RaftSnapshotResponse)(nil), // 6: perkv.cluster.RaftSnapshotResponse
 	nil,                          // 7: perkv.cluster.RaftPositionRequest.PromisedTermsEntry
-	(*LogPosition)(nil),          // 8: perkv.cluster.LogPosition
-	(*RoundTripProbe)(nil),       // 9: perkv.cluster.RoundTripProbe
-	(*Membership)(nil),           // 10: perkv.cluster.Membership
+	nil,                          // 8: perkv.cluster.RaftPositionRequest.MembershipVersionsEntry
+	(*LogPosition)(nil),          // 9: perkv.cluster.LogPosition
+	(*RoundTripProbe)(nil),       // 10: perkv.cluster.RoundTripProbe
+	(*Membership)(nil),           // 11: perkv.cluster.Membership
 }
 var file_perkvpb_raft_proto_depIdxs = []int32{
-	8,  // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
-	9,  // 1: perkv.cluster.RaftHeartbeat.probe:type_name -> perkv.cluster.RoundTripProbe
+	9,  // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
+	10, // 1: perkv.cluster.RaftHeartbeat.probe:type_name -> perkv.cluster.RoundTripProbe
 	7,  // 2: perkv.cluster.RaftPositionRequest.promised_terms:type_name -> perkv.cluster.RaftPositionRequest.PromisedTermsEntry
-	8,  // 3: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
-	3,  // 4: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
-	8,  // 5: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
-	10, // 6: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
-	5,  // 7: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
-	10, // 8: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 3: perkv.cluster.RaftPositionRequest.membership_versions:type_name -> perkv.cluster.RaftPositionRequest.MembershipVersionsEntry
+	9,  // 4: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
+	3,  // 5: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
+	9,  // 6: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
+	11, // 7: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
+	11, // 8: perkv.cluster.RaftLogEnd.unapplied_memberships:type_name -> perkv.cluster.Membership
+	5,  // 9: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
+	11, // 10: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_raft_proto_init() }
@@ -850,7 +885,7 @@ func file_perkvpb_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_raft_proto_rawDesc), len(file_perkvpb_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -102,23 +102,6 @@ func TestPowerLossWithOneEmptyDiskEndsWithTheCommandThatStatusNames(t *testing.T
 	})
 }
 
-func TestRemovingADownStoreEndsTheWait(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-		s.SetValues("value", "a")
-		stores := s.ListStores()
-		lostID := s.FindNodeID(stores[0])
-		stores[0].CutPower(0)
-		s.RestartNodes(stores[1:]...)
-		_, err := s.AddNode(testcluster.RoleStore)
-		s.Require(err)
-		requireUnavailableKey(s, "a")
-		s.Require(s.RemoveNode(s.Context, lostID))
-		s.RequireDuration(3*time.Second, s.CheckValues)
-	})
-}
-
 func TestDeclaringAStoreLostEndsTheWait(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()

@@ -118,21 +118,6 @@ func TestStoreWithoutMetaLiftsItsFence(t *testing.T) {
 	})
 }
 
-func TestRemovingAReplacedStoreEndsTheWait(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-		s.SetValues("value", "a")
-		stores := s.ListStores()
-		replacedID := s.FindNodeID(stores[0])
-		stores[0].WipeDisk()
-		s.RestartNodes(stores...)
-		requireUnavailableKey(s, "a")
-		s.Require(s.RemoveNode(s.Context, replacedID))
-		s.RequireDuration(3*time.Second, s.CheckValues)
-	})
-}
-
 func TestFencedEndsStayFloorsAfterASecondRestart(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {

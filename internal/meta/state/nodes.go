@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -174,8 +175,8 @@ func (s State) WasRemovalRequested(nodeID kv.NodeID) bool {
 	hasSameAddress := func(other *pb.NodeRecord) bool {
 		return other != node && !other.IsMeta && other.Address == node.Address
 	}
-	return node.GetWasDrained() || node.GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED && !node.IsMeta && !node.WasReplaced &&
-		!slices.ContainsFunc(s.Nodes, hasSameAddress)
+	return node.GetWasDrained() || node.GetPhase() == pb.NodePhase_NODE_PHASE_DRAINING ||
+		node.GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED && !node.IsMeta && !node.WasReplaced && !slices.ContainsFunc(s.Nodes, hasSameAddress)
 }
 
 // CheckRemainingStores returns an error if remainingCount stores cannot take over the replicas of nodeID.
@@ -211,8 +212,8 @@ func (d Draft) requestRemoval(nodeID kv.NodeID) error {
 		drained := d.GetNode(nodeID).CloneVT()
 		drained.WasDrained = true
 		d.replaceNode(drained)
-		// A range that waits for nodeID could never remove it.
-		if phase != pb.NodePhase_NODE_PHASE_REMOVED && d.FindDownStore(nodeID) != nil {
+		// The members of the previous release apply the command in this way, and every member must reach the same state.
+		if !d.IsActive(version.RemovalKeepsDisk) && phase != pb.NodePhase_NODE_PHASE_REMOVED && d.FindDownStore(nodeID) != nil {
 			d.addLostNode(nodeID)
 		}
 	}

@@ -1,0 +1,5 @@
+package version
+
+// RemovalKeepsDisk ends the declaration of a loss that MetaCommand.request_removal implies for a store that is down. Until then, a
+// meta leader of this build avoids that command.
+var RemovalKeepsDisk = newSafetyFix(Version3, "`node remove` and changes of replicas cannot lose a commit beside an old disk")

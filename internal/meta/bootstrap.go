@@ -75,7 +75,8 @@ func (s *Server) probeMembers(ctx context.Context, addresses []string) []probe {
 func (s *Server) newProbeRequest() *pb.ProbeMemberRequest {
 	request := &pb.ProbeMemberRequest{NodeId: s.directory.GetIdentity().NodeID, IsDiskStale: s.isDiskStale.Load(), Version: s.describeVersion()}
 	if m := s.member.Load(); m != nil {
-		request.NeedsLoggedState = !m.isStarted.Load()
+		request.NeedsLoggedState, request.Address = !m.isStarted.Load(), s.config.AdvertiseAddress
+		request.VoterIds = m.machine.getState().Membership.GetVoters()
 	}
 	return request
 }
@@ -103,6 +104,9 @@ func (s *Server) answerProbe(
 		response.Genesis, response.IsLeader = current.Genesis, m.leader.Load() != nil
 		response.Cluster = &pb.GetClusterResponse{}
 		m.describeCluster(response.Cluster)
+		if m.getNewestState().GetNode(request.NodeId) == nil && isVoter(&pb.Membership{Voters: request.VoterIds}, m.nodeID) {
+			m.diskCheck.newerPeerAddress.Store(new(strings.Clone(request.Address)))
+		}
 		if request.IsDiskStale {
 			m.answerStaleMember(ctx, response)
 		}

@@ -163,10 +163,11 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
 		MaxQueueSize: admission.GetMemoryShares(s.config.MemoryLimit).RaftQueues,
 		Logger:       s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
-		IsDiskConfirmed:   func() bool { return len(m.listUnconfirmingStores()) == 0 },
-		Resumption:        resumption,
-		GetCPUTime:        s.config.GetCPUTime,
-		DiscardsConflicts: true, // See preserveDivergedState.
+		IsDiskConfirmed:    func() bool { return len(m.listUnconfirmingStores()) == 0 },
+		GetNewerMembership: func(uint64) *pb.Membership { return m.getNewestState().Membership },
+		Resumption:         resumption,
+		GetCPUTime:         s.config.GetCPUTime,
+		DiscardsConflicts:  true, // See preserveDivergedState.
 	})
 	if err != nil || stored.AppliedIndex == 0 {
 		return err
@@ -328,6 +329,9 @@ func isVoter(membership *pb.Membership, nodeID kv.NodeID) bool {
 
 func (m *member) listPeerAddresses() []string {
 	addresses := slices.Clone(m.server.config.JoinAddresses)
+	if address := m.diskCheck.newerPeerAddress.Load(); address != nil && !m.isStarted.Load() {
+		addresses = append(addresses, *address)
+	}
 	// The applied state of a removed replica has no index, but may list later members than the logs did at the start.
 	for _, known := range []state.State{m.machine.getState(), m.getNewestState()} {
 		for record := range known.ListMembers() {

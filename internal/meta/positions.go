@@ -38,6 +38,8 @@ type diskCheck struct {
 	// startRecordIndex is an applied index at which the state has a position of this incarnation, or 0. Only the goroutine of
 	// serveRequests uses it.
 	startRecordIndex uint64
+	// newerPeerAddress belongs to the last member that has probed this one as a voter although newestState lacks it, or is nil.
+	newerPeerAddress atomic.Pointer[string]
 	// hasQuorumState is set once newestState is the newest of a quorum of the voters.
 	hasQuorumState atomic.Bool
 	// unverifiedStarts holds the position of the log at each start since the witnesses last found it current, oldest first.

@@ -126,7 +126,13 @@ func (g *Group) proposeIfLive(next *pb.Membership, requiredIndex uint64, changes
 	if !voters.hasReachableQuorum() {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the change would leave group_id=%d without a live quorum", g.id)
 	}
-	if g.hasFollowerQuorum(voters, func(f *follower) bool { return f.isProvenLive() && f.match >= requiredIndex }) {
+	if err := g.checkPromotion(voters); err != nil {
+		return err
+	}
+	if g.hasFollowerQuorum(voters, func(f *follower) bool {
+		awaitedID, isKnown := f.findAwaitedVoter(voters)
+		return f.isProvenLive() && f.match >= requiredIndex && isKnown && awaitedID == 0
+	}) {
 		g.proposeMembership(next, changes...)
 	}
 	g.leader.sendDeferredAppends()

@@ -48,6 +48,7 @@ type testNode struct {
 	requiredPeerIDs  []kv.NodeID                    // If not nil, the peers of the next start, which a store would get from meta.
 	peerFences       map[kv.NodeID]*pb.PeerFence    // The fences of requiredPeerIDs against the node.
 	returnedPeerID   kv.NodeID                      // The node counts this peer as lost, although it runs again.
+	removedPeerIDs   []kv.NodeID                    // The stores that meta lists as removed.
 	fenceRecord      atomic.Pointer[pb.FenceRecord] // If not nil, it keeps the last update for the next start.
 	discardedPeerIDs sync.Map                       // Its keys are the PeerID of each recorded Discard.
 	beforeStart      func(*Host)                    // If not nil, it runs between the calls of AddGroup and Start.
@@ -174,7 +175,9 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 			if n.fenceRecord.Load() != nil && request.Record != nil && !p.isCrashed.Load() {
 				n.fenceRecord.Store(request.Record.CloneVT())
 			}
-			response := &pb.UpdateFencesResponse{IsApplied: true, Record: cmp.Or(n.fenceRecord.Load(), &pb.FenceRecord{})}
+			response := &pb.UpdateFencesResponse{
+				IsApplied: true, Record: cmp.Or(n.fenceRecord.Load(), &pb.FenceRecord{}), RemovedNodeIds: n.removedPeerIDs,
+			}
 			for _, nodeID := range n.requiredPeerIDs {
 				if other := (&pb.StorePeer{NodeId: nodeID, Fence: n.peerFences[nodeID]}); nodeID == c.lostNodeID.Load() || nodeID == n.returnedPeerID {
 					response.LostPeers = append(response.LostPeers, other)

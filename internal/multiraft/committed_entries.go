@@ -70,7 +70,7 @@ func (g *Group) appendPeerEntries(m *message) bool {
 	}
 	g.log.SetHardState(term, vote, g.commit)
 	g.log.SetHardState(term, vote, max(g.commit, min(m.commit, endIndex))) // Append writes it.
-	g.log.Append(entries)
+	g.appendToLog(entries)
 	g.restartAfterAppend()
 	return true
 }

@@ -72,7 +72,7 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 	if err != nil {
 		return nil, err
 	}
-	f.response.Store(response)
+	f.storeResponse(response)
 	f.downNodeIDs.Store(&response.DownNodeIds)
 	for _, fence := range response.Record.GetFences() {
 		f.fences[fence.NodeId] = fence
@@ -181,7 +181,7 @@ func (f *fencer) updateRecord(isStopping bool) error {
 	if err != nil {
 		return err
 	}
-	if f.response.Store(response); response.Record != nil {
+	if f.storeResponse(response); response.Record != nil {
 		return nil
 	}
 	f.saved, f.needsSync = nil, true // A recovery of meta has deleted the record, which must list the pending peers.
@@ -282,11 +282,15 @@ func (f *fencer) dropCommittedEnds() error {
 func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 	h := f.host
 	state := h.peerCheck.state.Load()
+	mayExtend := h.mayExtendFenceRecord()
 	record := &pb.FenceRecord{NodeId: h.config.NodeID, PendingNodeIds: state.pendingNodeIDs}
 	record.FloorNodeIds = slices.DeleteFunc(slices.Clone(state.pendingNodeIDs),
 		func(nodeID kv.NodeID) bool { return state.peers[nodeID].isRequired })
-	if h.mayExtendFenceRecord() {
+	if mayExtend {
 		record.LostRequiredNodeIds = state.lostRequiredNodeIDs
+	}
+	if lostIDs := h.listPendingLostPeers(state, mayExtend); len(lostIDs) > 0 {
+		record.PendingNodeIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.pendingNodeIDs, lostIDs))))
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(f.fences)) {
 		record.Fences = append(record.Fences, f.fences[nodeID])
@@ -313,7 +317,7 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 		if err != nil {
 			return err
 		}
-		if f.response.Store(response); response.IsApplied {
+		if f.storeResponse(response); response.IsApplied {
 			f.saved = record
 		}
 	}

@@ -1,12 +1,19 @@
 package multiraft
 
-import "context"
+import (
+	"context"
+	"math/rand/v2"
+)
 
 // An old disk has forgotten votes. A voter that has not answered since the restart may have led with one of them, so no
 // other leader may get the same term or an earlier one: that voter's entries would replace its commits.
 
 // Half of skippedTermCount exceeds the number of elections that an undetected old disk can have forgotten.
 const skippedTermCount = 1 << 20
+
+// witnessedSkipFactor lets the skip of SyncTermSkip exceed several earlier ones that no other node has recorded, as beside a voter
+// that is declared lost. The entries of their leaders would otherwise replace later commits.
+const witnessedSkipFactor = 8
 
 // getForgottenTerm returns the highest term that the peers have reported. Unless the replica is suspended or skips terms, it has
 // voted in no later term before the restart. Any goroutine may call it, after isSuspended has returned false.
@@ -34,8 +41,9 @@ func (g *Group) skipForgottenTerms() {
 		g.adoptTerm(term)
 		g.waitForSync() // The fence record that ends the peer's pending state has a position that covers the term.
 	}
-	if (state.hasUnansweredPeer || g.host.config.DiscardsConflicts) && g.skippedTerm.Load() == 0 && !g.lacksAnswers(state, g.voters) {
-		g.skipUnansweredTerms()
+	if g.skippedTerm.Load() == 0 && (state.hasUnansweredPeer || g.host.config.DiscardsConflicts || g.isSuspendedIn(state, g.voters)) &&
+		!g.lacksAnswers(state, g.voters) {
+		g.skipUnansweredTerms(skippedTermCount)
 	}
 }
 
@@ -49,7 +57,7 @@ func (g *Group) SyncTermSkip(ctx context.Context) error {
 	}
 	if _, err := callOnLoop(ctx, g.loop, func() (struct{}, error) {
 		if !g.isRemoved {
-			g.skipUnansweredTerms()
+			g.skipUnansweredTerms(witnessedSkipFactor * skippedTermCount)
 			g.waitForSync()
 		}
 		return struct{}{}, nil
@@ -62,10 +70,15 @@ func (g *Group) SyncTermSkip(ctx context.Context) error {
 // awaitsMajority reports whether the required peers that have not answered are a majority of voters. One of them may know
 // terms that were skipped before, and that the replica has forgotten.
 func (g *Group) awaitsMajority(voters *voterSet) bool {
-	return !voters.isUnknown() && voters.hasAnyMajority(g.host.peerCheck.state.Load().getAwaitedMask(voters))
+	if voters.isUnknown() {
+		return false
+	}
+	state := g.host.peerCheck.state.Load()
+	voters = g.getNewestVoters(state, voters)
+	return voters.hasAnyMajority(state.getAwaitedMask(voters))
 }
 
-func (g *Group) skipUnansweredTerms() {
+func (g *Group) skipUnansweredTerms(termCount uint64) {
 	if g.skippedTerm.Load() != 0 || g.voters.isUnknown() {
 		return
 	}
@@ -80,7 +93,10 @@ func (g *Group) skipUnansweredTerms() {
 	for _, result := range state.peers {
 		term = max(term, result.ends[g.id].GetCurrentTerm())
 	}
-	g.raiseTerm(term + skippedTermCount)
+	if g.host.config.DiscardsConflicts { // No answer may reveal a forgotten skip from the same term, so the two must differ by chance.
+		termCount += rand.Uint64N(skippedTermCount / 2)
+	}
+	g.raiseTerm(term + termCount)
 	g.skippedTerm.Store(g.term)
 	g.requestPromises()
 }

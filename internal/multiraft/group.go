@@ -91,6 +91,8 @@ type groupRecovery struct {
 	// followedIndex bounds the entries that another leader may have committed with this replica's acknowledgement.
 	followedIndex  uint64
 	followedNodeID kv.NodeID // The leader that sent the entry at followedIndex, or 0 if that is unknown.
+
+	unappliedMemberships []loggedMembership // Ascending by index. Views share its elements.
 }
 
 // groupCatchUp is the part of a Group that copies entries and snapshots. Only the loop's goroutine uses it.
@@ -116,6 +118,8 @@ type groupView struct {
 	Leadership
 	voters    *voterSet
 	isRunning bool
+
+	unappliedMemberships []loggedMembership
 }
 
 func (h *Host) newGroup(groupID uint64, replicaID kv.ReplicaID) *Group {
@@ -187,6 +191,7 @@ func (g *Group) openReplica() {
 	g.isRestoring.Store(g.hasLostEntries())
 	g.host.metrics.replicaCount.Inc()
 	g.setMembership(nil)
+	g.loadUnappliedMemberships()
 	g.restartRaft()
 	g.followedIndex = g.lastIndex
 }
@@ -209,6 +214,7 @@ func (g *Group) attachStateMachine(checkpoint Checkpoint, stateMachine StateMach
 	}
 	if !hasEntry {
 		g.log.Reset(checkpoint.Index, checkpoint.Term)
+		g.unappliedMemberships = nil
 	}
 	g.log.SetHardState(g.term, g.vote, max(g.commit, checkpoint.Index))
 	g.stateMachine, g.isExcluded = stateMachine, false
@@ -310,7 +316,7 @@ func (g *Group) handleRoleChange() {
 }
 
 func (g *Group) publishView() {
-	view := &groupView{voters: g.voters, isRunning: !g.isRemoved, Leadership: Leadership{
+	view := &groupView{voters: g.voters, isRunning: !g.isRemoved, unappliedMemberships: g.unappliedMemberships, Leadership: Leadership{
 		Term: g.term, LeaderNodeID: kv.GetNodeID(g.leaderID), IsServing: g.isServing(),
 	}}
 	if g.view.Swap(view).Leadership != view.Leadership && g.stateMachine != nil {

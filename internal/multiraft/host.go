@@ -82,6 +82,9 @@ type Config struct {
 	// IsPeerDispensable, if not nil, reports whether other evidence replaces the answer of nodeID after a restart. It is
 	// used only without UpdateFences, and must not block.
 	IsPeerDispensable func(nodeID kv.NodeID) bool
+	// GetNewerMembership, if not nil, returns the newest committed membership of groupID that other nodes have reported, or nil. Start
+	// compares the log with those members instead of the ones that the disk lists. It is nil if UpdateFences is not.
+	GetNewerMembership func(groupID uint64) *pb.Membership
 	// IsDiskConfirmed, if not nil, reports whether records outside the group prove that the log has every entry that the
 	// application has acknowledged with it. The log ends of the node are then not provisional. It must not block.
 	IsDiskConfirmed func() bool

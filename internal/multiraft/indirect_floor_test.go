@@ -43,7 +43,7 @@ func TestVotersReleaseAFloorThatTheyHavePassedToEachOther(t *testing.T) {
 					func(ctx context.Context, request *pb.RaftPositionRequest, response *pb.RaftPositionResponse) error {
 						err := learner.host.servePosition(ctx, request, response)
 						if time.Now().Before(replayEndTime) {
-							response.IsRecovering, response.LogEnds = true, learner.host.listSharedLogEnds(nil, true)
+							response.IsRecovering, response.LogEnds = true, learner.host.listSharedLogEnds(nil, true, nil)
 						}
 						return err
 					})

@@ -50,7 +50,7 @@ func (g *Group) appendDetachedEntries() bool {
 		entries, err := detached.Entries(lastIndex+1, endIndex+1, maxRewriteSize)
 		if g.checkError(err) {
 			g.log.SetHardState(g.term, g.vote, max(g.commit, min(commit, lastIndex+uint64(len(entries)))))
-			g.log.Append(entries)
+			g.appendToLog(entries)
 			g.restartAfterAppend()
 		}
 		return err == nil

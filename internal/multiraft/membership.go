@@ -53,6 +53,7 @@ func (g *Group) setMembership(membership *pb.Membership) {
 	g.countPeerGroups(members, 1)
 	g.countPeerGroups(g.members, -1)
 	g.membership, g.members, g.voters = membership, members, g.newVoterSet(membership)
+	g.dropUnappliedMemberships(func(index uint64) bool { return index <= g.appliedIndex })
 }
 
 func (g *Group) countPeerGroups(members []kv.ReplicaID, delta int32) {

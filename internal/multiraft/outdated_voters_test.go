@@ -355,7 +355,7 @@ func TestOldDiskWithoutAReplicaReportsTheTermOfItsResponses(t *testing.T) {
 		c.startNodes(2)
 		host := c.getProcess(2).host
 		c.waitUntil(time.Second, "every response", func() bool { return host.isRecovered.Load() && !host.peerCheck.state.Load().hasUnansweredPeer })
-		if end := indexLogEnds(host.listSharedLogEnds(host.getPeer(4), false))[1]; end.GetCurrentTerm() != expectedTerm {
+		if end := indexLogEnds(host.listSharedLogEnds(host.getPeer(4), false, nil))[1]; end.GetCurrentTerm() != expectedTerm {
 			t.Errorf("node_id=2 reports end=%v: expected current_term=%d", end, expectedTerm)
 		}
 	})

@@ -20,7 +20,8 @@ import (
 // Invariant: a replica counts toward no quorum while it could form one with voters that have not answered, one of them
 // required. After an answer, the vote floors protect the entries that only the peer holds. A replica that continues without a
 // required voter also needs promises (term_promises.go), and a large group discounts provisional ends (provisional_ends.go)
-// and lost voters (lost_voters.go). A leader must have answered too (unanswered_leader.go). Package restartmodel checks these rules.
+// and lost voters (lost_voters.go). A leader or candidate must have answered too (unanswered_leader.go), and the known voters must
+// be current (removed_voters.go, unapplied_memberships.go). Package restartmodel checks the rules for fixed voters.
 
 const (
 	positionQueryTimeout     = time.Second
@@ -48,6 +49,8 @@ type checkState struct {
 	pendingNodeIDs     []kv.NodeID          // Those peers, and the ones with binding floors or unadopted terms. Ascending.
 
 	lostRequiredNodeIDs []kv.NodeID // The peers with needsSubstitutes or wasLostBeforeRestart. Ascending.
+	awaitedNodeIDs      []kv.NodeID // The required peers that have not answered. Ascending.
+	removedNodeIDs      []kv.NodeID // The stores that no group includes any more. Ascending.
 }
 
 // startupGroup describes the last committed membership of a group at the start.
@@ -55,6 +58,7 @@ type startupGroup struct {
 	membershipVersion uint64
 	replicaCount      int
 	membership        *pb.Membership
+	newerVoters       *voterSet // Those of membership if that is from Config.GetNewerMembership, and otherwise nil.
 }
 
 // peerResult is what the node has learnt from one peer. Its maps have group ids as keys.
@@ -72,6 +76,8 @@ type peerResult struct {
 	wasLostBeforeRestart bool                      // An earlier process has set needsSubstitutes, and the peer has not answered since.
 	endsOfLostPeer       map[uint64]*pb.RaftLogEnd // Of the last answer of a skipped peer, or nil. Only their memberships count.
 
+	unappliedMemberships map[uint64][]*pb.Membership // Those of the answer that set the floor, while later answers list them.
+
 	provisionalEnds map[uint64]*pb.RaftLogEnd // The ends whose floors the next answer replaces, because the peer is suspended.
 	promisedTerms   map[uint64]uint64         // The terms that the peer had synced before the answer that set its floor.
 	largeGroupTerms map[uint64]uint64         // Those of promisedTerms for which the end in that answer had a large membership.
@@ -83,9 +89,7 @@ type peerResult struct {
 
 func (r peerResult) isAwaited() bool { return r.isRequired && r.ends == nil }
 
-func (s *checkState) hasAwaitedPeer() bool {
-	return slices.ContainsFunc(s.pendingNodeIDs, func(nodeID kv.NodeID) bool { return s.peers[nodeID].isAwaited() })
-}
+func (s *checkState) hasAwaitedPeer() bool { return len(s.awaitedNodeIDs) > 0 }
 
 func (s *checkState) isUnanswered(result peerResult) bool {
 	return result.isAwaited() || result.isRequired && (s.mayAwaitVoter(result) || s.hasOutdatedEnd(result))
@@ -122,7 +126,7 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	next := &checkState{
 		peers: maps.Clone(previous.peers), startupGroups: previous.startupGroups,
 		reportedVoters: previous.reportedVoters, reportedTerms: previous.reportedTerms,
-		round: previous.round, groupRounds: previous.groupRounds,
+		round: previous.round, groupRounds: previous.groupRounds, removedNodeIDs: previous.removedNodeIDs,
 	}
 	modify(next)
 	next.requireSubstitutes()
@@ -131,6 +135,9 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 		if result.needsSubstitutes || result.wasLostBeforeRestart {
 			next.lostRequiredNodeIDs = append(next.lostRequiredNodeIDs, nodeID)
 		}
+		if result.isAwaited() {
+			next.awaitedNodeIDs = append(next.awaitedNodeIDs, nodeID)
+		}
 		if isUnanswered := next.isUnanswered(result); isUnanswered || result.hasBindingFloors() || len(result.unadoptedTerms) > 0 {
 			next.hasUnansweredPeer = next.hasUnansweredPeer || isUnanswered
 			next.pendingNodeIDs = append(next.pendingNodeIDs, nodeID)
@@ -138,6 +145,7 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	}
 	slices.Sort(next.pendingNodeIDs)
 	slices.Sort(next.lostRequiredNodeIDs)
+	slices.Sort(next.awaitedNodeIDs)
 	c.state.Store(next)
 }
 
@@ -176,15 +184,17 @@ func (p *peer) compareLogs() {
 		var roundTrip time.Duration // Of a query that has succeeded.
 		wasAwaited, promisedTerms := result.isAwaited(), p.collectPromises()
 		stateAtQuery, queryTime := check.state.Load(), time.Now()
+		membershipVersions := p.listNewerMembershipVersions(stateAtQuery, result)
+		response := p.sendPositionQuery(&pb.RaftPositionRequest{MembershipVersions: membershipVersions})
 		// A node that cannot finish its recovery still answers, and may be declared lost.
-		if response := p.queryPosition(); response != nil && (!response.IsRecovering || !h.isPeerLost(p.nodeID)) {
+		if response != nil && (!response.IsRecovering || !h.isPeerLost(p.nodeID)) {
 			if err := h.CheckPosition(response.Position); err != nil {
 				h.stopWithError(err)
 				return
 			}
 			roundTrip = time.Since(queryTime)
 			stateAtQuery.markRecoveringEnds(response)
-			reportedTerms = result.applyAnswer(stateAtQuery, response, promisedTerms)
+			reportedTerms = result.applyAnswer(stateAtQuery, response, promisedTerms, membershipVersions)
 			// A lost peer that has returned is compared as it would have been without its loss.
 			result.isRequired, result.wasLostBeforeRestart = result.isRequired || result.wasLostBeforeRestart, false
 			result.isRecovering = response.IsRecovering && h.fencer != nil
@@ -231,6 +241,7 @@ func (h *Host) resumeQueries(previousState *checkState) {
 	}
 	h.repeatInconclusiveQueries(previousState)
 	h.queryNewlyRequiredPeers(previousState)
+	h.queryLaggingVoters(previousState)
 }
 
 // waitUntilQueryIsNeeded returns false if the host has stopped. The loss of another peer can make this one required at any time.
@@ -269,8 +280,13 @@ func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff, round
 // queryPosition asks the peer for its record of this node and its log ends. It returns nil if the call fails.
 // groupIDs, if any, replace the shared groups.
 func (p *peer) queryPosition(groupIDs ...uint64) *pb.RaftPositionResponse {
+	return p.sendPositionQuery(&pb.RaftPositionRequest{GroupIds: groupIDs})
+}
+
+// sendPositionQuery is queryPosition for request, whose sender and receiver it sets.
+func (p *peer) sendPositionQuery(request *pb.RaftPositionRequest) *pb.RaftPositionResponse {
 	h, response := p.host, &pb.RaftPositionResponse{}
-	request := &pb.RaftPositionRequest{FromNodeId: h.config.NodeID, ToNodeId: p.nodeID, FromAddress: h.config.Address, GroupIds: groupIDs}
+	request.FromNodeId, request.ToNodeId, request.FromAddress = h.config.NodeID, p.nodeID, h.config.Address
 	if p.callPosition(request, response) == nil {
 		return response
 	}
@@ -309,11 +325,11 @@ func (h *Host) relayPosition(request *pb.RaftPositionRequest, reply *pb.RaftPosi
 }
 
 // applyAnswer sets the floors from the first answer, and from one that follows a provisional end, an outdated end or
-// promisedTerms, first describes a forgotten group, or withdraws a floor. It returns the terms that came with those floors. It raises no other floor:
-// later entries were not acknowledged before the restart. It lowers one if a leader has replaced the peer's entries, and drops one
-// whose holder cannot be elected.
+// promisedTerms, first describes a forgotten group or one of membershipVersions, or withdraws a floor. It returns the terms that came
+// with those floors. It raises no other floor: later entries were not acknowledged before the restart. It lowers one if a leader has
+// replaced the peer's entries, and drops one whose holder cannot be elected.
 func (r *peerResult) applyAnswer(
-	stateAtQuery *checkState, response *pb.RaftPositionResponse, promisedTerms map[uint64]uint64,
+	stateAtQuery *checkState, response *pb.RaftPositionResponse, promisedTerms, membershipVersions map[uint64]uint64,
 ) (terms map[uint64]uint64) {
 	previous, didAwaitVoter := *r, r.awaitsVoter() || r.isRecovering || r.isAwaitingPeer
 	r.position, r.ends, r.round = response.ReceiverPosition, indexLogEnds(response.LogEnds), stateAtQuery.round
@@ -326,11 +342,17 @@ func (r *peerResult) applyAnswer(
 	largeGroupTerms := maps.Clone(promisedTerms)
 	maps.DeleteFunc(largeGroupTerms, func(groupID, _ uint64) bool { return !hasLargeMembership(r.ends[groupID]) })
 	r.largeGroupTerms = mergeMaxima(previous.largeGroupTerms, largeGroupTerms)
+	r.unappliedMemberships = map[uint64][]*pb.Membership{}
 	for groupID, end := range r.ends {
-		switch floor := previous.floors[groupID]; {
-		case previous.ends == nil || previous.provisionalEnds[groupID] != nil || stateAtQuery.isEndOutdated(previous, groupID) ||
+		floor := previous.floors[groupID]
+		setsFloor := previous.ends == nil || previous.provisionalEnds[groupID] != nil || stateAtQuery.isEndOutdated(previous, groupID) ||
 			promisedTerms[groupID] != 0 || didAwaitVoter && isFirstDescription(previous.ends[groupID], end) ||
-			isSameProcess && isFloorWithdrawn(floor, end):
+			membershipVersions[groupID] != 0 && previous.ends[groupID] == nil || isSameProcess && isFloorWithdrawn(floor, end)
+		if len(end.UnappliedMemberships) > 0 {
+			r.unappliedMemberships[groupID] = selectUnappliedMemberships(previous.unappliedMemberships[groupID], end, setsFloor || previous.isRecovering)
+		}
+		switch {
+		case setsFloor:
 			r.floors[groupID], terms[groupID] = end, end.CurrentTerm
 			if end.IsSuspended {
 				r.provisionalEnds[groupID] = end
@@ -371,7 +393,12 @@ func (g *Group) isSuspended(voters *voterSet) bool {
 }
 
 func (g *Group) isSuspendedIn(state *checkState, voters *voterSet) bool {
-	return state.hasUnansweredPeer && (g.lacksAnswers(state, voters) || g.lacksPromises(state, voters))
+	return state.maySuspend() && (g.lacksAnswers(state, voters) || g.lacksPromises(state, voters))
+}
+
+// maySuspend is false if no replica is suspended.
+func (s *checkState) maySuspend() bool {
+	return s.hasUnansweredPeer || len(s.lostRequiredNodeIDs) > 0 && !s.hasOnlySmallGroups
 }
 
 // lacksAnswers reports whether the replica is suspended whatever its voters promise.
@@ -384,15 +411,23 @@ func (g *Group) lacksAnswers(state *checkState, voters *voterSet) bool {
 	}
 	// The replica cannot learn a newer membership from a leader while it is suspended. Its floors cover the older ones.
 	newest := g.getNewestVoters(state, voters)
+	if state.hasRemovedVoter(newest) || g.mayHaveNewerVoters(state, newest) {
+		return true
+	}
 	if !g.hasUnknownMajority(state, newest) {
 		return false
 	}
 	return voters.selfMask == 0 || state.getAwaitedMask(newest) != 0 || g.hasUnknownMajority(state, voters)
 }
 
+// isUnconfirmed reports whether voters are from the disk or from an answer, and not from a change that groupID has applied since the start.
+func (s *checkState) isUnconfirmed(groupID uint64, voters *voterSet) bool {
+	return voters.version <= s.startupGroups[groupID].membershipVersion || voters == s.reportedVoters[groupID]
+}
+
 // hasUnknownMajority reports whether the replica may have formed a majority of voters whose logs it does not know.
 func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
-	isUnconfirmed := voters.version <= state.startupGroups[g.id].membershipVersion || voters == state.reportedVoters[g.id]
+	isUnconfirmed := state.isUnconfirmed(g.id, voters)
 	unknownMask, isInDoubt := voters.selfMask, false
 	for i, p := range voters.peers {
 		if p == nil {
@@ -420,18 +455,21 @@ func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
 // ListAwaitedPeers returns the required peers that have not answered or await a voter, if a replica is suspended.
 func (h *Host) ListAwaitedPeers() []kv.NodeID {
 	state := h.peerCheck.state.Load()
-	if !state.hasUnansweredPeer {
+	if !state.hasUnansweredPeer || !h.hasSuspendedReplica(state) {
 		return nil
 	}
+	return slices.DeleteFunc(slices.Clone(state.pendingNodeIDs), func(nodeID kv.NodeID) bool { return !state.isUnanswered(state.peers[nodeID]) })
+}
+
+func (h *Host) hasSuspendedReplica(state *checkState) bool {
 	h.groupMutex.RLock()
 	defer h.groupMutex.RUnlock()
 	for _, g := range h.groups {
-		if g.isSuspended(g.view.Load().voters) {
-			return slices.DeleteFunc(slices.Clone(state.pendingNodeIDs),
-				func(nodeID kv.NodeID) bool { return !state.isUnanswered(state.peers[nodeID]) })
+		if g.isSuspendedIn(state, g.view.Load().voters) {
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
 // ListPendingPeers returns the required peers with which the comparison is unfinished. The caller must not modify them.

@@ -119,7 +119,7 @@ func (h *Host) servePosition(ctx context.Context, request *pb.RaftPositionReques
 	}
 	reply.Position, reply.ReceiverPosition, reply.IsRecovering = p.getPosition(), h.GetPosition(), !h.isRecovered.Load()
 	reply.IsAwaitingPeer = h.peerCheck.state.Load().hasAwaitedPeer() // If it is false, the ends below reflect every response.
-	reply.LogEnds = h.listSharedLogEnds(p, reply.IsRecovering || len(request.GroupIds) > 0)
+	reply.LogEnds = h.listSharedLogEnds(p, reply.IsRecovering || len(request.GroupIds) > 0, request.MembershipVersions)
 	if groupIDs := slices.Sorted(slices.Values(request.GroupIds)); len(groupIDs) > 0 {
 		reply.LogEnds = slices.DeleteFunc(reply.LogEnds, func(end *pb.RaftLogEnd) bool {
 			_, isRequested := slices.BinarySearch(groupIDs, end.GroupId)
@@ -175,7 +175,11 @@ func (h *Host) listStartupPeers() (map[kv.NodeID]peerResult, map[uint64]startupG
 		}); err != nil {
 			return nil, nil, err
 		}
-		startupGroups[groupID] = startupGroup{getVersionNumber(membership), len(kv.ListReplicas(membership)), membership}
+		newerVoters := h.findNewerVoters(groupID, membership)
+		if newerVoters != nil {
+			membership = newerVoters.membership
+		}
+		startupGroups[groupID] = startupGroup{getVersionNumber(membership), len(kv.ListReplicas(membership)), membership, newerVoters}
 		h.startupMemberships[groupID] = membership
 		for _, member := range kv.ListReplicas(membership) {
 			peers[kv.GetNodeID(member)] = peerResult{isRequired: true}
@@ -183,6 +187,23 @@ func (h *Host) listStartupPeers() (map[kv.NodeID]peerResult, map[uint64]startupG
 	}
 	delete(peers, h.config.NodeID)
 	return peers, startupGroups, nil
+}
+
+// findNewerVoters returns the voters of Config.GetNewerMembership if they are newer than logged and include the local replica, or nil.
+func (h *Host) findNewerVoters(groupID uint64, logged *pb.Membership) *voterSet {
+	if h.config.GetNewerMembership == nil {
+		return nil
+	}
+	membership := h.config.GetNewerMembership(groupID)
+	if getVersionNumber(membership) <= getVersionNumber(logged) {
+		return nil
+	}
+	h.groupMutex.RLock()
+	defer h.groupMutex.RUnlock()
+	if voters := h.groups[groupID].newVoterSet(membership); voters.selfMask != 0 {
+		return voters
+	}
+	return nil
 }
 
 // EntryApplier is the part of a StateMachine that ReplayLog needs.

@@ -1,6 +1,9 @@
 package multiraft
 
-import pb "github.com/perkv/perkv/proto/perkvpb"
+import (
+	"github.com/perkv/perkv/internal/syncutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
 
 // needsNewerAnswers reports whether a replica is, or may turn out to be, suspended on a node that uses reported voters.
 func (h *Host) needsNewerAnswers() bool {
@@ -38,11 +41,50 @@ func (s *checkState) mergeReportedVoters(reported map[uint64]*voterSet) {
 }
 
 // getNewestVoters returns the reported voters if they are newer than local and include the replica, and otherwise local.
-// Without a fencer the node queries only the members that its own disk lists, so a voter keeps its own membership.
+// Without a fencer the node queries only the members that it knew at its start, so a voter keeps that membership.
 func (g *Group) getNewestVoters(state *checkState, local *voterSet) *voterSet {
+	if newer := state.startupGroups[g.id].newerVoters; newer != nil && newer.version > local.version {
+		local = newer
+	}
 	reported := state.reportedVoters[g.id]
 	if reported == nil || reported.version <= local.version || reported.selfMask == 0 || g.host.fencer == nil && local.selfMask != 0 {
 		return local
 	}
 	return reported
+}
+
+// listNewerMembershipVersions returns RaftPositionRequest.MembershipVersions for the next query of p, whose state is result. A voter
+// that has missed the promotion of the local replica, or its own, would otherwise omit the group, and so count as unknown.
+func (p *peer) listNewerMembershipVersions(state *checkState, result peerResult) map[uint64]uint64 {
+	if result.ends == nil || !state.hasUnansweredPeer && len(result.floors) == 0 {
+		return nil
+	}
+	p.host.groupMutex.RLock()
+	defer p.host.groupMutex.RUnlock()
+	versions := map[uint64]uint64{}
+	for groupID, g := range p.host.groups {
+		voters := g.view.Load().voters
+		if voters == nil || !state.hasUnansweredPeer && result.floors[groupID] == nil {
+			continue
+		}
+		if voters = g.getNewestVoters(state, voters); voters.isSharedWith(p) && getVersionNumber(result.ends[groupID].GetMembership()) < voters.version {
+			versions[groupID] = voters.version
+		}
+	}
+	return versions
+}
+
+// queryLaggingVoters queries each peer again that has omitted a group whose voters, as reported since previousState, include it.
+func (h *Host) queryLaggingVoters(previousState *checkState) {
+	state := h.peerCheck.state.Load()
+	for groupID, voters := range state.reportedVoters {
+		if !state.hasUnansweredPeer || voters == previousState.reportedVoters[groupID] {
+			continue
+		}
+		for _, p := range voters.peers {
+			if p != nil && state.peers[p.nodeID].ends != nil && state.peers[p.nodeID].ends[groupID] == nil {
+				syncutil.SendSignal(p.queryWakeup)
+			}
+		}
+	}
 }

@@ -58,10 +58,17 @@ func (g *Group) lacksPromises(state *checkState, voters *voterSet) bool {
 	if voters.isUnknown() || g.hasPromises.Load() {
 		return false
 	}
-	if voters = g.getNewestVoters(state, voters); voters.selfMask == 0 || state.getAwaitedMask(voters) == 0 {
+	voters = g.getNewestVoters(state, voters)
+	var suspectMask uint64 // A lost voter and the replica are already as many faulty disks as five voters allow.
+	switch {
+	case voters.selfMask == 0:
+		return false
+	case state.getAwaitedMask(voters) != 0:
+		suspectMask = state.getProvisionalMask(g.id, voters)
+	case !g.needsPromisesBesideLostVoter(state, voters):
 		return false
 	}
-	if voters.hasAnyMajorityWithSuspects(voters.selfMask|g.getUnpromisedMask(state, voters), state.getProvisionalMask(g.id, voters)) {
+	if voters.hasAnyMajorityWithSuspects(voters.selfMask|g.getUnpromisedMask(state, voters), suspectMask) || g.mayHaveNewerVoters(state, voters) {
 		return true
 	}
 	g.hasPromises.Store(true) // A voter that joins later has no part in a quorum of the earlier terms.
@@ -78,13 +85,16 @@ func (g *Group) WaivePromises(childID uint64) {
 	}
 }
 
-// getUnpromisedMask returns the queried voters that have not promised the skipped term.
+// getUnpromisedMask returns the queried voters that have not promised the skipped term. Beside a lost voter alone, no return ends the
+// wait, so invariant 3 does not apply, and a voter without a replica, which cannot promise, is omitted.
 func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
-	skippedTerm := g.skippedTerm.Load()
+	skippedTerm, hasAwaitedVoter := g.skippedTerm.Load(), state.getAwaitedMask(voters) != 0
 	return state.selectVoters(voters, func(result peerResult) bool {
 		terms := result.promisedTerms
-		if len(voters.replicaIDs) >= minLargeGroupSize {
+		if hasAwaitedVoter && len(voters.replicaIDs) >= minLargeGroupSize {
 			terms = result.largeGroupTerms
+		} else if !hasAwaitedVoter && result.ends != nil && result.ends[g.id].GetIndex() == 0 {
+			return false
 		}
 		return skippedTerm == 0 || terms[g.id] < skippedTerm
 	})
@@ -138,7 +148,7 @@ func (p *peer) collectPromises() map[uint64]uint64 {
 }
 
 // promiseTerms raises the local replicas to terms, whose keys are group ids, and returns their terms once those are durable. It
-// omits a group without a replica, and every group while the node has fenced requester.
+// omits a group without a replica, one whose replay may still change the voters, and every group while the node has fenced requester.
 func (h *Host) promiseTerms(ctx context.Context, requester *peer, terms map[uint64]uint64) ([]*pb.RaftLogEnd, error) {
 	if !h.isRunning() {
 		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d has not started, and cannot sync a term", h.config.NodeID)
@@ -160,7 +170,8 @@ func (h *Host) promiseTerms(ctx context.Context, requester *peer, terms map[uint
 		l.postTask(func() {
 			var ends []*pb.RaftLogEnd
 			for groupID, term := range loopTerms {
-				if g := l.groups[groupID]; g != nil && !g.isRemoved && !requester.isFenced.Load() {
+				if g := l.groups[groupID]; g != nil && !g.isRemoved && !requester.isFenced.Load() &&
+					(h.isRecovered.Load() || !g.hasUnappliedCommits()) {
 					g.adoptTerm(term)
 					ends = append(ends, &pb.RaftLogEnd{GroupId: groupID, ReplicaId: g.replicaID, CurrentTerm: g.term})
 				}

@@ -24,7 +24,8 @@ func (h *Host) listLogEnds() (ends []*pb.RaftLogEnd) {
 // listSharedLogEnds returns the ends of the groups in which this node and p vote, or all ends if includesAll. A replica
 // that has lost its state machine may be such a voter. One that knows itself as no voter cannot be elected, and is never
 // the only other holder of a commit: it counted only in a joint membership, whose other half holds the entry too.
-func (h *Host) listSharedLogEnds(p *peer, includesAll bool) (ends []*pb.RaftLogEnd) {
+// membershipVersions is that of RaftPositionRequest.
+func (h *Host) listSharedLogEnds(p *peer, includesAll bool, membershipVersions map[uint64]uint64) (ends []*pb.RaftLogEnd) {
 	allEnds := h.listLogEnds()
 	h.groupMutex.RLock()
 	defer h.groupMutex.RUnlock()
@@ -33,8 +34,10 @@ func (h *Host) listSharedLogEnds(p *peer, includesAll bool) (ends []*pb.RaftLogE
 		if g == nil {
 			continue
 		}
-		voters := g.view.Load().voters
-		if !includesAll && !g.isRestoring.Load() && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
+		view := g.view.Load()
+		voters := view.voters
+		isLagging := voters != nil && voters.version < membershipVersions[g.id]
+		if !includesAll && !isLagging && !g.isRestoring.Load() && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
 			continue
 		}
 		if g.recovered.vote == g.replicaID { // Only the previous release reads CampaignTerm.
@@ -42,6 +45,9 @@ func (h *Host) listSharedLogEnds(p *peer, includesAll bool) (ends []*pb.RaftLogE
 		}
 		if !voters.isUnknown() {
 			end.Membership = voters.membership
+		}
+		for _, logged := range view.unappliedMemberships {
+			end.UnappliedMemberships = append(end.UnappliedMemberships, logged.membership)
 		}
 		end.CurrentTerm = max(g.recovered.term, g.GetTerm())
 		if !includesAll {
@@ -142,7 +148,8 @@ func (g *Group) admitAfterRestart(m *message) bool {
 		return m.term < g.term || !g.host.queryUnansweredLeader(kv.GetNodeID(m.from)) && !g.mayHaveForgottenPromotion(m.from) &&
 			g.maySupportTerm(g.voters, m.term)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return !g.mayAwaitUnknownVoter(m) && !g.isSuspended(g.voters) && (m.kind == raftpb.MsgPreVote || m.term > g.getForgottenTerm())
+		return !g.mayAwaitUnknownVoter(m) && !g.queryUnansweredCandidate(kv.GetNodeID(m.from)) && !g.isSuspended(g.voters) &&
+			(m.kind == raftpb.MsgPreVote || m.term > g.getForgottenTerm())
 	default:
 		return true
 	}
@@ -151,9 +158,27 @@ func (g *Group) admitAfterRestart(m *message) bool {
 // mayAwaitUnknownVoter reports whether the candidate of request has newer voters than the replica, among which there may be a peer
 // without a conclusive response.
 func (g *Group) mayAwaitUnknownVoter(request *message) bool {
-	membershipVersion, voterCount := request.commit, request.rejectHint
-	return membershipVersion > g.voters.version && (g.host.peerCheck.state.Load().hasUnansweredPeer ||
-		g.repeatQueriesForCandidate(kv.GetNodeID(request.from), membershipVersion, voterCount >= minLargeGroupSize))
+	candidateID, membershipVersion, voterCount := kv.GetNodeID(request.from), request.commit, request.rejectHint
+	return membershipVersion > g.voters.version && (g.isSuspendedAmongNewerVoters(candidateID, membershipVersion) ||
+		g.repeatQueriesForCandidate(candidateID, membershipVersion, voterCount >= minLargeGroupSize))
+}
+
+// isSuspendedAmongNewerVoters is isSuspended for the voters of candidateID, which have membershipVersion. It is true until an answer
+// has named those or later ones, and then requests a query.
+func (g *Group) isSuspendedAmongNewerVoters(candidateID kv.NodeID, membershipVersion uint64) bool {
+	state := g.host.peerCheck.state.Load()
+	if !state.hasUnansweredPeer || g.host.fencer == nil { // Without a fencer, the node does not query every voter that an answer names.
+		return state.hasUnansweredPeer
+	}
+	if newest := g.getNewestVoters(state, g.voters); newest.version >= membershipVersion {
+		return g.isSuspendedIn(state, newest)
+	}
+	// The log of a candidate that has joined since the start has every entry that the replica had acknowledged before.
+	if _, isQueried := state.peers[candidateID]; !isQueried {
+		return state.isRemoved(candidateID)
+	}
+	g.host.getPeer(candidateID).requestQuery()
+	return true
 }
 
 // mayHaveForgottenPromotion reports whether the replica is a learner that leaderID may count as a voter. The answer of the

@@ -61,14 +61,15 @@ func (s *voterSet) isSharedWith(p *peer) bool {
 
 func (s *voterSet) hasQuorum(mask uint64) bool { return s.quorum.IsReached(mask) }
 
-func (s *voterSet) hasReachableQuorum() bool {
-	var mask uint64
+func (s *voterSet) hasReachableQuorum() bool { return s.hasQuorum(s.getReachableMask()) }
+
+func (s *voterSet) getReachableMask() (mask uint64) {
 	for i, p := range s.peers {
 		if p == nil || p.isReachable() {
 			mask |= 1 << i
 		}
 	}
-	return s.hasQuorum(mask)
+	return mask
 }
 
 // hasAnyMajority reports whether mask holds a majority of the incoming or of the outgoing voters.

@@ -7,4 +7,4 @@
 - **Fix:** meta first waits until the store sends a heartbeat or is recorded as down. For a store that dies later, `--wait` prints the problem that names
   `declare-lost`.
 - **Cost:** the request takes about one heartbeat longer, and up to about 3 s for a store that has just died. Not measured.
-- **Test:** `TestRemovalOfAStoreThatHasJustStoppedDeclaresItLost`.
+- **Reverted,** with its test: a removal that ends the wait [loses commits](removal-gives-up-a-disk.md).

@@ -35,7 +35,7 @@ with its disk, the range waits for the operator. Two stores that have fenced eac
 more calls to meta, and a graceful stop one, for at most 0.5 s. The meta log has two new commands.
 
 **Tests.** `TestOldDiskDoesNotVoteWhileTheHolderIsAbsent`, `TestOldDiskDoesNotVoteWhileTheHolderRunsOnAnEmptyDirectory`,
-`TestPowerLossWithOneEmptyDiskEndsWithTheCommandThatStatusNames`, `TestHolderWithoutItsStateMachineSetsAVoteFloor`, `TestRemovingADownStoreEndsTheWait`,
+`TestPowerLossWithOneEmptyDiskEndsWithTheCommandThatStatusNames`, `TestHolderWithoutItsStateMachineSetsAVoteFloor`, `TestAwaitedStoreCanBeDeclaredLostDuringItsRemoval`,
 `TestDeclaringAStoreLostEndsTheWait`, `TestRestartedReplicaWaitsForAnAbsentVoter`, `TestVoteFloorHasNoDeadline`,
 `TestRolledBackReplicaAttestsNoForgottenTerm`, `TestHolderOfAnOverwrittenCommitStopsWithoutRetiring`.
 The simulation returned old and corrupt disks only to a healthy cluster. They now return beside any other fault, usually while the other holder

@@ -6,4 +6,4 @@
 - **Cause:** the removal declared only a draining store lost, and a replaced store never drains.
 - **Fix:** it declares any store lost that is down and not yet removed.
 - **Cost:** none.
-- **Test:** `TestRemovingAReplacedStoreEndsTheWait`.
+- **Reverted,** with its test: a removal that ends the wait [loses commits](removal-gives-up-a-disk.md).

@@ -1,0 +1,40 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A store is removed once every group has committed a membership without it, so no restarted node waits for it. An old disk may
+// still list it. For example, B lists A, B and C, but A and B have since replaced A with D, and committed an entry with D. Only the
+// absence of A would have kept B and the lagging C from electing a leader.
+//
+// Invariant: while a required peer has not answered, a replica whose newest known voters include a removed store is suspended. An
+// answer that names the current voters ends that.
+
+func (s *checkState) isRemoved(nodeID kv.NodeID) bool {
+	_, isFound := slices.BinarySearch(s.removedNodeIDs, nodeID)
+	return isFound
+}
+
+// hasRemovedVoter reports whether voters include the local replica and a removed store.
+func (s *checkState) hasRemovedVoter(voters *voterSet) bool {
+	return voters.selfMask != 0 && slices.ContainsFunc(voters.peers, func(p *peer) bool { return p != nil && s.isRemoved(p.nodeID) })
+}
+
+// storeResponse publishes the removed stores of response before response itself, which ends the wait for them.
+func (f *fencer) storeResponse(response *pb.UpdateFencesResponse) {
+	check := &f.host.peerCheck
+	if state := check.state.Load(); len(response.RemovedNodeIds) > len(state.removedNodeIDs) {
+		check.updateState(func(state *checkState) { state.removedNodeIDs = response.RemovedNodeIds })
+		if state.hasUnansweredPeer { // A replica may now need a newer answer.
+			for nodeID := range state.peers {
+				syncutil.SendSignal(f.host.getPeer(nodeID).queryWakeup)
+			}
+		}
+	}
+	f.response.Store(response)
+}

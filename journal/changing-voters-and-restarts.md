@@ -1,0 +1,36 @@
+# Restarts beside changing voters
+
+## Problem
+
+The [restart rules](restart-rules.md) were checked for fixed voters. Model-run testers lost commits beside an [unapplied membership](bugs/unapplied-membership-loses-a-commit.md) and a
+[removal](bugs/removal-gives-up-a-disk.md), and hung ranges beside [a drain](bugs/drain-onto-a-waiting-store.md) and [a missed move](bugs/unrelated-store-blocks-an-election.md). In each, a restarted store judged its
+quorums by a membership that was not the current one. These fixes are direct: the store still learns its memberships from its disk and from responses.
+
+## Options
+
+The options that lost were rejected by reasoning, and not built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| An unapplied change | Responses list it, and the restarted store decides | A voter with such a change gives no promise. That misses the loss among three voters, which involves no promise. Beside a lost voter, restarted voters would also wait for each other for good. |
+| Which changes count | Those of the response that set the floor, and of the recovered log | Every later one too. A repair's own joint change would suspend the replica that it needs. |
+| A removed store on an old disk | Those voters are outdated, so the replica waits for newer ones | A removal that waits while any store awaits its target. It covers no store that restarts later, and a dead store without replicas would need a declaration. |
+| A lost voter that still runs | Promises, as for an awaited one | Refusing its messages. Stores that have not heard of the declaration would still follow it. |
+
+## What waits longer
+
+| Fault | Before | Now waits for |
+| --- | --- | --- |
+| `node remove` of an awaited store | Ended the wait | That store, or `declare-lost` |
+| A store restarts and awaits a peer, while a voter is down and a change of the voters was in flight | Served if the old voters sufficed | That voter, the awaited peer, or a leader that the others elect |
+| A store restarts and awaits a peer, and its disk lists a removed store | Voted at once | A response that names newer voters |
+| A store awaits a peer, and gets a vote request | Voted at once | One query of the candidate |
+| A store restarts beside a lost voter of five that it needed | Served after every other voter had responded | Their promises too, which need direct links and cause one election |
+| The same in a cluster of version 1, at each later restart | Served | Every other voter, until the lost store returns or is removed |
+| A drain whose target awaits a down voter | Took the range down | That voter's return or repair, while the range serves |
+
+## What remains
+
+- Among three or four voters, a lost store and an old disk are no minority, whether or not the store runs. Among five, the promises beside a lost voter ignore unapplied changes, and a voter
+  that has no replica yet, because no return would end those waits.
+- A replica whose disk lists a removed store stays suspended if every running voter has joined since its restart, because it queries no such store. That ends with the wait for the other peer.

@@ -5,26 +5,31 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
-	"github.com/perkv/perkv/internal/feed"
 	"github.com/perkv/perkv/internal/kv"
-	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-var errRecoveredStandby = errors.New("`perkv recover` has rebuilt ranges of this cluster, so it may lack commits that it had applied")
-
 // checkStandby returns an error if the promotion of the standby with the marker current could not finish now. It changes nothing
-// but the standby's oracle.
+// but the standby's oracle, and the version of its marker.
 func (o *PromotionOptions) checkStandby(ctx context.Context, session *admin.Session, current *marker) error {
 	if err := o.resolveLocks(ctx, session); err != nil {
 		return fmt.Errorf("a promotion needs every range of the standby: %w", err)
 	}
 	if o.WaitsForApplier {
-		if err := o.checkNoRecovery(ctx, session, current.restoreTS); errors.Is(err, errRecoveredStandby) {
+		if err := o.checkNoLoss(ctx, session, current.restoreTS); errors.Is(err, errLostRows) {
 			return fmt.Errorf("%w: make a new cluster the standby, or pass --no-wait to give them up", err)
 		} else if err != nil {
 			return err
 		}
+	}
+	if err := o.runTransaction(ctx, session, func(_ context.Context, transaction *client.Transaction, m *marker) error {
+		if m == nil {
+			return nil
+		}
+		return writeMarker(transaction, m)
+	}); err != nil {
+		return fmt.Errorf("the standby accepts no write: %w", err)
 	}
 	if o.Source == nil {
 		return nil
@@ -42,6 +47,11 @@ func (o *PromotionOptions) rehearseFence(ctx context.Context, session *admin.Ses
 	if err != nil || status.Lineage.GetSuccessorClusterId() != 0 { // fenceSource completes that fence, or rejects a second successor.
 		return err
 	}
+	if o.WaitsForApplier {
+		if err := o.checkDiskSpace(ctx, session); err != nil {
+			return err
+		}
+	}
 	if err := o.resolveLocks(ctx, o.Source); err != nil {
 		return fmt.Errorf("a fence needs every range of the source, or else isolate it and omit --source-endpoints: %w", err)
 	}
@@ -52,15 +62,13 @@ func (o *PromotionOptions) rehearseFence(ctx context.Context, session *admin.Ses
 	return o.catchUp(ctx, session, sourceTS)
 }
 
-// checkNoRecovery returns errRecoveredStandby if a recovery has rebuilt a range of the cluster since restoreTS.
-func (o *Options) checkNoRecovery(ctx context.Context, session *admin.Session, restoreTS kv.Timestamp) error {
+// checkDiskSpace returns an error if a store of the cluster reports a full disk.
+func (o *Options) checkDiskSpace(ctx context.Context, session *admin.Session) error {
 	status, err := o.fetchStatus(ctx, session)
-	if err != nil || status.Epochs.GetStoreEpoch() == 0 {
-		return err
-	}
-	err = o.readEmptyInterval(ctx, session, feed.Config{StartTS: restoreTS})
-	if kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) {
-		return errRecoveredStandby
+	for _, store := range status.Stores {
+		if err == nil && store.IsLive && store.Statistics.GetIsDiskFull() {
+			err = fmt.Errorf("the disk of the standby's store %d is full: free space, or pass --no-wait", store.NodeId)
+		}
 	}
 	return err
 }
@@ -74,7 +82,7 @@ func (o *PromotionOptions) reportMissingCommits(
 	if err == nil && promotionTS == 0 {
 		err = errors.New("`perkv recover meta` has lost the timestamp of the promotion, which its first run has printed")
 	} else if err == nil {
-		err = o.checkNoRecovery(ctx, session, status.Restore.GetState().GetRestoreTs())
+		err = o.checkNoLoss(ctx, session, status.Restore.GetState().GetRestoreTs())
 	}
 	if err != nil {
 		o.reportEvent("this cluster may lack commits: %v", err)

@@ -1,15 +1,21 @@
 package backup_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // requireNoPromotion requires that the source accepts writes, and that target has not replaced it.
@@ -44,6 +50,8 @@ func TestPromotionThatCannotFinishChangesNeitherCluster(t *testing.T) {
 			requireSuccess(p.t, p.store.DeleteObject(p.t.Context(), p.findLogObject(gapTS)))
 			p.startApplier(p.standby.session)
 		}, true, "has only reached"},
+		"full standby":                     {func(p pipeline) { p.standby.fillDisk() }, false, "accepts no write"},
+		"incident of the standby":          {func(p pipeline) { p.standby.reportLostWrites() }, true, "according to incident 1"},
 		"unavailable range of the standby": {func(p pipeline) { p.standby.stopLastRange() }, false, "every range of the standby"},
 		"unavailable range of the source":  {func(p pipeline) { p.source.stopLastRange() }, false, "every range of the source"},
 	} {
@@ -72,6 +80,76 @@ func (s *site) stopLastRange() {
 	findNodeID := s.newScenario().FindNodeID
 	requireSuccess(s.t, s.MoveReplica(s.t.Context(), []byte("z"), findNodeID(s.ListStores()[0]), findNodeID(added)))
 	added.Kill()
+}
+
+// fillDisk returns once the first store has reported a full disk.
+func (s *site) fillDisk() {
+	s.t.Helper()
+	s.ListStores()[0].SetDiskFull(true)
+	s.waitForStatus("the disk is full", func(status *admin.Status) bool { return hasProblem(status, "is full") })
+}
+
+func (s *site) reportLostWrites() {
+	s.t.Helper()
+	incident := &pb.Incident{Fingerprint: 1, Kind: pb.IncidentKind_INCIDENT_KIND_ENTRIES_DISCARDED, UnixTimeMs: time.Now().UnixMilli()}
+	requireSuccess(s.t, s.Admin.Meta.Call(s.t.Context(), transport.MethodReportIncident, &pb.IncidentReport{Incident: incident}, &pb.Empty{}))
+}
+
+func TestOneFullStoreOfTheStandbyPreventsTheFence(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.startFencedBackup()
+		standby, _ := f.startStandby(testcluster.Config{StoreCount: 3})
+		standby.fillDisk()
+		_, err := f.promoteWithFence(standby, true)
+		f.requireNoPromotion(standby)
+		requireErrorText(f.t, err, "is full")
+	})
+}
+
+func TestRestoreFailsAfterALossInItsCluster(t *testing.T) {
+	runForEachBackupKind(t, func(f *fixture) {
+		target := startSite(f.t, testcluster.Config{})
+		_, err := f.restoreInto(f.t.Context(), target, 0, onFirstProgress(backup.Options{}, backup.PhaseCompare, target.reportLostWrites))
+		requireErrorText(f.t, err, "may have lost commits")
+	})
+}
+
+func TestApplierThatStartsAfterThePromotionRecordsIt(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.commitRows("a=1")
+		f.startBackup()
+		standby, running := f.startStandby(testcluster.Config{})
+		_ = running.stopProcess()
+		promotionTS := standby.promoteStandby()
+		requireErrorText(f.t, f.startApplier(standby.session).waitForExit(), "has been promoted")
+		if content := string(readObject(f.t, f.store, "promotion.json")); !strings.Contains(content, fmt.Sprint(promotionTS)) {
+			f.t.Errorf("promotion.json has %q: expected timestamp %d", content, promotionTS)
+		}
+	})
+}
+
+// The application cannot learn of the fence from meta, like a client of cluster version 1.
+func TestFencedRangesServeNoReadOfAnApplication(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.commitRows("a=1")
+		snapshot := openSnapshot(f.t, f.source.openSession("application").Client)
+		readAllRows(f.t, snapshot)
+		_, _, err := snapshot.GetValue(f.t.Context(), []byte("a")) // It fills the version cache.
+		requireSuccess(f.t, err)
+		f.source.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: from == "application" && frame.Method == transport.MethodGetCluster}
+		})
+		f.startFencedBackup()
+		standby, _ := f.startStandby(testcluster.Config{})
+		_, err = f.promoteWithFence(standby, true)
+		requireSuccess(f.t, err)
+		_, _, err = snapshot.GetValue(f.t.Context(), []byte("a"))
+		requireErrorText(f.t, err, "serves no application")
+		for _, err = range snapshot.ScanRange(f.t.Context(), nil, nil, client.ScanOptions{}) {
+			requireErrorIs(f.t, err, client.ErrPermissionDenied)
+		}
+		f.requireSourceRows(f.source, kv.Timestamp(snapshot.GetTimestamp()))
+	})
 }
 
 func TestRestoredCopyIsNotPromoted(t *testing.T) {
@@ -118,7 +196,7 @@ func TestRecoveredStandbyIsPromotedOnlyOnRequest(t *testing.T) {
 	testtier.RequireIntegration(t)
 	runFixture(t, testcluster.Config{}, func(f *fixture) {
 		f.startFencedBackup()
-		standby, _ := f.startStandby(testcluster.Config{StoreCount: 3})
+		standby, running := f.startStandby(testcluster.Config{StoreCount: 3})
 		var lostIDs []kv.NodeID
 		for _, store := range standby.ListStores()[1:] {
 			lostIDs = append(lostIDs, standby.newScenario().FindNodeID(store))
@@ -127,15 +205,18 @@ func TestRecoveredStandbyIsPromotedOnlyOnRequest(t *testing.T) {
 		standby.newScenario().RecoverRanges(lostIDs...)
 		_, err := f.promoteWithFence(standby, true)
 		f.requireNoPromotion(standby)
-		requireErrorText(f.t, err, "has rebuilt ranges of this cluster")
+		requireErrorText(f.t, err, "has rebuilt its ranges")
+		standby.waitForStatus("the applier names the recovery", func(status *admin.Status) bool {
+			return strings.Contains(status.Restore.Failure, "has rebuilt its ranges")
+		})
 
-		standby.waitForStandby(f.fetchTimestamp())
 		var events []string
 		promotion, err := backup.PromoteStandby(f.t.Context(), standby.session, backup.PromotionOptions{
 			Options: backup.Options{ReportEvent: func(line string) { events = append(events, line) }}, Source: f.source.session,
 		})
-		if err != nil || promotion.HasEveryCommit || !strings.Contains(strings.Join(events, "\n"), "has rebuilt ranges of this cluster") {
+		if err != nil || promotion.HasEveryCommit || !strings.Contains(strings.Join(events, "\n"), "has rebuilt its ranges") {
 			f.t.Fatalf("promotion=%+v events=%q error=%v: expected a warning, and no claim of every commit", promotion, events, err)
 		}
+		requireErrorIs(f.t, running.waitForExit(), errPromoted)
 	})
 }

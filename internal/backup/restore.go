@@ -63,6 +63,9 @@ func (j *restoreJob) runRestore(ctx context.Context, finish func(context.Context
 	if err == nil && j.marker.stage == stageLog {
 		err = j.replayChain(ctx, plan.chain, plan.targetTS, j.ReportProgress)
 	}
+	if err == nil && j.marker.stage == stageLog {
+		err = j.checkRestoredRows(ctx)
+	}
 	if err == nil {
 		err = finish(ctx)
 	}
@@ -99,16 +102,18 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 		j.task, err = j.resolveTask(resumed)
 	}
 	switch {
+	case resumed == nil && j.follows && (err == nil || errors.Is(err, ErrNotEmpty)) &&
+		status.Restore != nil && status.Restore.SourceClusterID == j.catalog.ClusterID:
+		j.recordPromotion(ctx, 0)
+		return plan, fmt.Errorf("%w: it has been promoted, or has finished a restore of this source: make a new cluster the standby", ErrNotEmpty)
 	case err != nil:
 		return plan, err
-	case resumed != nil && resumed.stage == stageStandby:
-		return plan, nil
-	case resumed != nil && resumed.stage == stageFinishing:
-		j.task.targetTS = resumed.appliedTS
-		return plan, nil
-	case resumed == nil && j.follows && status.Restore != nil && status.Restore.SourceClusterID == j.catalog.ClusterID:
-		j.recordPromotion(ctx, 0)
-		return plan, errors.New("the cluster has been promoted, or has finished a restore of this source: make a new cluster the standby")
+	case resumed != nil && (resumed.stage == stageStandby || resumed.stage == stageFinishing):
+		if resumed.stage == stageFinishing {
+			j.task.targetTS = resumed.appliedTS
+		}
+		// This call proves the admin role before claimCluster ends a working run.
+		return plan, j.advanceOracle(ctx, resumed.appliedTS)
 	}
 	plan, err = j.catalog.planRestore(ctx, j.task.targetTS, resumed)
 	if err != nil {

@@ -16,6 +16,8 @@ import (
 
 const (
 	logPollInterval = 250 * time.Millisecond
+	// lossCheckInterval is the time between two checks of a standby for a loss of its own data.
+	lossCheckInterval = 5 * time.Second
 	// creationTimeout is the time for which a standby waits for a backup to appear in an absent or empty location.
 	creationTimeout = 5 * time.Second
 	// maxFailureDelay bounds the time between two attempts of a job that follows.
@@ -95,9 +97,18 @@ func (j *restoreJob) followLog(ctx context.Context) error {
 		record.State, record.AppliedTs = j.marker.getRangeState(), j.marker.appliedTS
 	})
 	j.reportEvent("the cluster is a standby at %s, and follows %s", FormatTimestamp(j.marker.appliedTS), j.Store.GetLocation())
+	var checkTime time.Time // Of the last checkNoLoss that has passed.
 	for {
 		startTime, delay := time.Now(), logPollInterval
-		err := j.applyNewObjects(ctx)
+		var err error
+		if time.Since(checkTime) >= lossCheckInterval {
+			if err = j.checkRestoredRows(ctx); err == nil {
+				checkTime = startTime
+			}
+		}
+		if err == nil {
+			err = j.applyNewObjects(ctx)
+		}
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -112,6 +123,19 @@ func (j *restoreJob) followLog(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// checkRestoredRows is checkNoLoss for this run. It returns errTakenOver first, so that an applier notices a promotion despite a loss.
+func (j *restoreJob) checkRestoredRows(ctx context.Context) error {
+	err := j.checkNoLoss(ctx, j.session, j.marker.restoreTS)
+	if !errors.Is(err, errLostRows) {
+		return err
+	}
+	current, loadErr := j.loadMarker(ctx, j.session)
+	if loadErr != nil {
+		return loadErr
+	}
+	return cmp.Or(j.checkOwner(current), fmt.Errorf("%w: restore into a new cluster", err))
 }
 
 // applyNewObjects applies the log up to its present end. It starts from the marker, because a failed call may have committed.

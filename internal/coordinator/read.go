@@ -54,7 +54,7 @@ func (c *Coordinator) readKey(ctx context.Context, readTS kv.Timestamp, key []by
 	}()
 	read.keys[0], read.request.SkipsPush, read.request.IsLowPriority = key, skipsPush, admission.IsLowPriority(ctx)
 	read.request.ReadTs, read.request.Keys, read.response.Values = readTS, read.keys[:], read.values[:0]
-	read.request.IsRestore = hasRestoreAccess(ctx)
+	read.request.IsRestore, read.request.AcceptsFence = hasRestoreAccess(ctx), c.meta.AcceptsFence()
 	response := chargeResponse(ctx, &read.response)
 	if err := c.router.CallKey(ctx, key, transport.MethodGet, &read.request, response); err != nil {
 		return nil, false, err
@@ -94,7 +94,10 @@ func (c *Coordinator) GetValues(
 		isRead:       true,
 		describeItem: describeKey,
 		newCall: func(keys [][]byte) routing.Call {
-			request := &pb.GetRequest{ReadTs: readTS, Keys: keys, IsBackground: isBackground, IsLowPriority: isLowPriority, IsRestore: hasRestoreAccess(ctx)}
+			request := &pb.GetRequest{
+				ReadTs: readTS, Keys: keys, IsBackground: isBackground, IsLowPriority: isLowPriority, IsRestore: hasRestoreAccess(ctx),
+				AcceptsFence: c.meta.AcceptsFence(),
+			}
 			response := &pb.GetResponse{Values: make([][]byte, 0, len(keys))}
 			return routing.Call{Method: transport.MethodGet, Request: request, Response: chargeResponse(ctx, response)}
 		},
@@ -208,6 +211,7 @@ func (c *Coordinator) readPage(ctx context.Context, cursor *scanCursor) (*pb.Sca
 		ReadTs: cursor.ReadTS, StartKey: cursor.StartKey, EndKey: cursor.EndKey, MaxCommitTs: cursor.MaxCommitTS,
 		IsReverse: cursor.IsReverse, IsKeyOnly: cursor.IsKeyOnly, IsBackground: cursor.isBulk(),
 		IsLowPriority: admission.IsLowPriority(ctx), PriorRowCount: uint64(cursor.rowCount), IsRestore: hasRestoreAccess(ctx),
+		AcceptsFence: c.meta.AcceptsFence(),
 	}
 	if cursor.Limit > 0 {
 		request.Limit = uint32(min(cursor.Limit-cursor.rowCount, math.MaxInt32))

@@ -69,6 +69,12 @@ func (c *Client) CheckCluster() error {
 	return nil
 }
 
+// AcceptsFence returns ClusterCheckConfig.AcceptsFencedCluster, or false without a cluster check.
+func (c *Client) AcceptsFence() bool {
+	check := c.clusterCheck.Load()
+	return check != nil && check.AcceptsFencedCluster
+}
+
 // runProbes slows down once the selection is complete, because only a promotion can then change the result.
 func (k *clusterCheck) runProbes() {
 	probePool, lifetime := transport.NewPool(k.ProbePool), k.client.lifetime

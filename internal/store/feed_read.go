@@ -132,8 +132,8 @@ func (c *changeRead) confirmSpans(ctx context.Context, startIndex, endIndex int)
 			state.err = c.store.newRangeMismatchError(state.view, c.store.replicas.findByKey(descriptor.EndKey))
 			continue
 		}
-		// An empty interval, with which a restore resolves its locks, reveals no row.
-		restoreErr := state.view.checkRestoreRead(c.request.AfterTs == c.request.UntilTs)
+		// An empty interval, with which a restore resolves its locks, reveals no row. The response itself reports a fence.
+		restoreErr := state.view.checkRestoreRead(c.request.AfterTs == c.request.UntilTs, true)
 		if state.err = cmp.Or(checkRecoveryWindows(c.request, state.view.descriptor), restoreErr); state.err != nil {
 			continue
 		}

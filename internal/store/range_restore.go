@@ -69,17 +69,17 @@ func (r *replica) applyRestoreState(state *pb.RestoreState) error {
 	return nil
 }
 
-func (v *rangeView) isLoadingRestore() bool {
-	return v.descriptor.Restore.GetPhase() == pb.RestorePhase_RESTORE_PHASE_LOADING
-}
-
-// checkRestoreRead rejects a get, a scan or a read of changes that could see a part of the restored rows, unless isExempt is set.
-// The error is transient.
-func (v *rangeView) checkRestoreRead(isExempt bool) error {
-	if isExempt || !v.isLoadingRestore() {
-		return nil
+// checkRestoreRead is the check of every get, scan and read of changes. Unless isExempt is set, it rejects one that could see a part of
+// the restored rows, with a transient error. Unless acceptsFence is set, it rejects one that could miss the commits of a successor.
+func (v *rangeView) checkRestoreRead(isExempt, acceptsFence bool) error {
+	switch phase := v.descriptor.Restore.GetPhase(); {
+	case phase == pb.RestorePhase_RESTORE_PHASE_LOADING && !isExempt:
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the cluster serves no reads until `perkv restore` has loaded its backup: see `perkv status`")
+	case phase == pb.RestorePhase_RESTORE_PHASE_REPLACED && !acceptsFence:
+		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
+			"the cluster serves no application, because `perkv promote` has replaced it: see `perkv status`")
 	}
-	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the cluster serves no reads until `perkv restore` has loaded its backup: see `perkv status`")
+	return nil
 }
 
 // checkRestoreWrite rejects a write to a protected range.

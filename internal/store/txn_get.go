@@ -47,7 +47,7 @@ func (s *store) serveCachedGet(request *pb.GetRequest, responder transport.Respo
 		return false
 	}
 	view := s.replicas.findByKey(request.Keys[0])
-	if view == nil || !view.isReady() || view.isLoadingRestore() {
+	if view == nil || !view.isReady() || view.checkRestoreRead(false, request.AcceptsFence) != nil {
 		return false
 	}
 	reply := acquireCachedReply()
@@ -92,7 +92,8 @@ func (s *store) serveGet(
 		if err != nil {
 			return err
 		}
-		if err := view.checkRestoreRead(request.IsRestore || len(request.Keys) == 1 && kv.IsRestoreMarker(request.Keys[0])); err != nil {
+		isExempt := request.IsRestore || len(request.Keys) == 1 && kv.IsRestoreMarker(request.Keys[0])
+		if err := view.checkRestoreRead(isExempt, request.AcceptsFence); err != nil {
 			return err
 		}
 		var sample requestSample

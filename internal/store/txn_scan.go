@@ -49,7 +49,7 @@ func (s *store) scanRange(
 	if view != located {
 		return errViewChanged
 	}
-	if err := view.checkRestoreRead(request.IsRestore); err != nil {
+	if err := view.checkRestoreRead(request.IsRestore, request.AcceptsFence); err != nil {
 		return err
 	}
 	clamped, boundary := clampScan(request, view.descriptor)

@@ -142,6 +142,7 @@ type GetRequest struct {
 	IsConfirmedByCaller bool `protobuf:"varint,261,opt,name=is_confirmed_by_caller,json=isConfirmedByCaller,proto3" json:"is_confirmed_by_caller,omitempty"`
 	IsLowPriority       bool `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
 	IsRestore           bool `protobuf:"varint,310,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`               // As in ScanRequest.
+	AcceptsFence        bool `protobuf:"varint,311,opt,name=accepts_fence,json=acceptsFence,proto3" json:"accepts_fence,omitempty"`      // As in ScanRequest.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -232,6 +233,13 @@ func (x *GetRequest) GetIsRestore() bool {
 	return false
 }
 
+func (x *GetRequest) GetAcceptsFence() bool {
+	if x != nil {
+		return x.AcceptsFence
+	}
+	return false
+}
+
 // GetResponse answers a non-empty prefix of GetRequest.keys. It is shorter if the values exceed the page size.
 type GetResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -318,6 +326,7 @@ type ScanRequest struct {
 	IsLowPriority       bool                   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
 	PriorRowCount       uint64                 `protobuf:"varint,271,opt,name=prior_row_count,json=priorRowCount,proto3" json:"prior_row_count,omitempty"` // The rows of the scan's earlier pages. A store serves shorter scans first.
 	IsRestore           bool                   `protobuf:"varint,310,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`               // The caller is the restore that has protected the range.
+	AcceptsFence        bool                   `protobuf:"varint,311,opt,name=accepts_fence,json=acceptsFence,proto3" json:"accepts_fence,omitempty"`      // The caller is a tool that may read a cluster which a promotion has replaced.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -439,6 +448,13 @@ func (x *ScanRequest) GetPriorRowCount() uint64 {
 func (x *ScanRequest) GetIsRestore() bool {
 	if x != nil {
 		return x.IsRestore
+	}
+	return false
+}
+
+func (x *ScanRequest) GetAcceptsFence() bool {
+	if x != nil {
+		return x.AcceptsFence
 	}
 	return false
 }
@@ -1689,7 +1705,7 @@ var File_perkvpb_store_txn_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\x1a\x19perkvpb/attestation.proto\x1a\x14perkvpb/common.proto\"\xa1\x02\n" +
+	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\x1a\x19perkvpb/attestation.proto\x1a\x14perkvpb/common.proto\"\xc7\x02\n" +
 	"\n" +
 	"GetRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
@@ -1701,13 +1717,14 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\x16is_confirmed_by_caller\x18\x85\x02 \x01(\bR\x13isConfirmedByCaller\x12'\n" +
 	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12\x1e\n" +
 	"\n" +
-	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore\"\xa2\x01\n" +
+	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore\x12$\n" +
+	"\raccepts_fence\x18\xb7\x02 \x01(\bR\facceptsFence\"\xa2\x01\n" +
 	"\vGetResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x14\n" +
 	"\x05found\x18\x02 \x03(\bR\x05found\x12&\n" +
 	"\x0eis_unconfirmed\x18\x84\x02 \x01(\bR\risUnconfirmed\x12=\n" +
 	"\n" +
-	"voter_list\x18\x85\x02 \x01(\v2\x1d.perkv.cluster.RangeVoterListR\tvoterList\"\xc7\x03\n" +
+	"voter_list\x18\x85\x02 \x01(\v2\x1d.perkv.cluster.RangeVoterListR\tvoterList\"\xed\x03\n" +
 	"\vScanRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1723,7 +1740,8 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12'\n" +
 	"\x0fprior_row_count\x18\x8f\x02 \x01(\x04R\rpriorRowCount\x12\x1e\n" +
 	"\n" +
-	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore\"\xdb\x01\n" +
+	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore\x12$\n" +
+	"\raccepts_fence\x18\xb7\x02 \x01(\bR\facceptsFence\"\xdb\x01\n" +
 	"\fScanResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x19\n" +

@@ -34,6 +34,9 @@ func (e *CommitTSExpiredError) Error() string {
 // CODE_OUTCOME_UNKNOWN means that this call may have committed. After any other error it has not, but its locks may remain.
 func (c *Coordinator) CommitForExternalCaller(ctx context.Context, prewrite Prewrite, mutations []*pb.Mutation) (kv.Timestamp, error) {
 	state := &commitState{prewriteState: prewriteState{Prewrite: prewrite}, mutations: sortMutations(mutations)}
+	if err := c.waitForExternalRanges(ctx, prewrite, state.mutations); err != nil {
+		return 0, err
+	}
 	state.unlocked, state.keepAlive.startTime = state.mutations, time.Now()
 	if count, _ := measureRequest(state.mutations, nil, describeMutation); count == len(mutations) && !state.IsLarge {
 		if commitTS, err := c.tryOnePhaseCommit(ctx, state); commitTS != 0 || err != nil {

@@ -49,6 +49,7 @@ func (c *Coordinator) sendOnePhaseCommit(
 	err := c.router.CallRoute(ctx, route, method, request, response)
 	if err == nil {
 		progress.updateTime.Store(time.Now().UnixNano())
+		c.recordConfirmation(route)
 	}
 	return err
 }

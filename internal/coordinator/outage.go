@@ -58,6 +58,29 @@ func (c *Coordinator) waitForFailingRanges(ctx context.Context, readTS kv.Timest
 	return nil
 }
 
+// waitForExternalRanges precedes a prewrite of the ascending mutations for an external coordinator. Only the primary's range can remove
+// their locks, even if no commit is ever sent, so a quorum must confirm its leader before another range locks a key.
+func (c *Coordinator) waitForExternalRanges(ctx context.Context, prewrite Prewrite, mutations []*pb.Mutation) error {
+	if len(mutations) == 0 {
+		return nil
+	}
+	if err := c.waitForFailingRanges(ctx, prewrite.StartTS, mutations); err != nil {
+		return removeUnknownCode(err)
+	}
+	route, err := c.router.LocateKey(ctx, prewrite.PrimaryKey)
+	if err != nil {
+		return removeUnknownCode(err)
+	}
+	isLocal := kv.ContainsKey(route.Range, mutations[0].Key) && kv.ContainsKey(route.Range, mutations[len(mutations)-1].Key)
+	if isLocal || !route.HasFailed() && c.isRecentlyConfirmed(route) {
+		return nil
+	}
+	if err = c.WaitForLeader(ctx, route, prewrite.PrimaryKey); err == nil {
+		c.recordConfirmation(route)
+	}
+	return removeUnknownCode(err)
+}
+
 // prewriteDuringOutages is sendPrewrites, which it repeats after a *routing.OutageError if the transaction is
 // unrepeatable and its rollback would release no key.
 func (c *Coordinator) prewriteDuringOutages(ctx context.Context, state *commitState, mutations []*pb.Mutation) error {

@@ -43,8 +43,11 @@ type prewriteState struct {
 func (c *Coordinator) PrewriteKeys(
 	ctx context.Context, prewrite Prewrite, mutations []*pb.Mutation,
 ) (kv.Timestamp, error) {
-	state := &prewriteState{Prewrite: prewrite}
-	err := c.sendPrewrites(ctx, state, sortMutations(mutations))
+	state, mutations := &prewriteState{Prewrite: prewrite}, sortMutations(mutations)
+	if err := c.waitForExternalRanges(ctx, prewrite, mutations); err != nil {
+		return 0, err
+	}
+	err := c.sendPrewrites(ctx, state, mutations)
 	return state.commitTS, err
 }
 

@@ -729,7 +729,7 @@ sequence comes from the survivors' Raft logs:
 3. The recovery applied the survivor's uncommitted entry, as documented. The other secondary committed only in its rebuilt range.
 
 The search lists such a transaction by its primary, whose commit is above `last_commit_ts`, and omits a secondary that still has its lock
-(`TestReportOmitsACommittedKeyThatStillHasItsLock`). The checker looked only for that secondary. It [now accepts any present key](changed-tests.md#the-audits-check-of-a-recovery-report).
+(since [fixed](bugs/incomplete-recovery-report.md)). The checker looked only for that secondary. It [now accepts any present key](changed-tests.md#the-audits-check-of-a-recovery-report).
 
 ### Load and reproduction cases
 

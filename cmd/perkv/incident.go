@@ -57,7 +57,7 @@ func printIncident(writer io.Writer, incident admin.Incident) {
 		fmt.Fprintf(writer, "  %d more ranges of node %d are affected.\n", incident.OmittedRangeCount, incident.NodeID)
 	}
 	if incident.OmittedIncidentCount > 0 {
-		fmt.Fprintf(writer, "  %d later incidents are only in the nodes' logs.\n", incident.OmittedIncidentCount)
+		fmt.Fprintf(writer, "  %d other incidents are only in the nodes' logs.\n", incident.OmittedIncidentCount)
 	}
 }
 

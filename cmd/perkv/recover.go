@@ -116,9 +116,11 @@ func printPlannedRanges(writer io.Writer, ranges []recovery.PlannedRange, warnin
 		completeness := formatTimestamp(planned.CompleteTS)
 		if planned.IsEmpty {
 			completeness = "EMPTY: no replica has survived"
+		} else if planned.IsLive {
+			completeness += ", not rebuilt: a transaction's primary key was"
 		}
-		fmt.Fprintf(writer, "%s\t%s\t%s\t%d\t%s\n", cmp.Or(planned.StartKey.String(), "-"), cmp.Or(planned.EndKey.String(), "-"),
-			formatIndex(planned.SourceRangeID), planned.StoreID, completeness)
+		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\t%s\n", cmp.Or(planned.StartKey.String(), "-"), cmp.Or(planned.EndKey.String(), "-"),
+			formatIndex(planned.SourceRangeID), formatIndex(uint64(planned.StoreID)), completeness)
 	}
 	fmt.Fprintln(writer)
 	for _, warning := range warnings {
@@ -163,9 +165,12 @@ func printRecoveryReport(writer io.Writer, report *recovery.Report) {
 	fmt.Fprintf(writer, "Searched:\t%d transactions that committed after %s\n", report.AuditedTransactionCount, formatTimestamp(report.AuditedAfterTS))
 	fmt.Fprintf(writer, "Incomplete:\t%d, whose records contradict each other\n", len(report.IncompleteTransactions))
 	fmt.Fprintf(writer, "Unverified:\t%d, which committed late enough to have lost keys without a trace\n", report.UnverifiedTransactionCount)
+	fmt.Fprintf(writer, "Unconfirmed:\t%d, which the recovery may have committed although they had failed: check them before any repair\n",
+		len(report.UnconfirmedTransactions))
 	if report.IsAuditTruncated {
-		fmt.Fprintln(writer, "The search has reached its limit, so further transactions may be incomplete.")
+		fmt.Fprintln(writer, "The search has reached its limit, so the lists omit transactions.")
 	}
+	printTransactions(writer, "UNCONFIRMED", report.UnconfirmedTransactions)
 	printTransactions(writer, "INCOMPLETE", report.IncompleteTransactions)
 	printTransactions(writer, "UNVERIFIED", report.UnverifiedTransactions)
 	fmt.Fprintln(writer, "\nEach rebuilt range has one replica until other stores take copies: add stores on empty directories now.")

@@ -7,7 +7,8 @@
 // Invariants:
 //  1. Once version.Incidents is active, a node's record is durable before the node gives up the evidence.
 //  2. Delivery is at least once. Reports of one event have one fingerprint, so meta records the event once.
-//  3. Every list is bounded. An incident that exceeds the capacity is counted in the last one.
+//  3. Every list is bounded. An incident that exceeds the capacity is counted in the last one. In meta's log, a more severe incident
+//     displaces a less severe one instead, and counts it.
 package incident
 
 import (
@@ -29,6 +30,7 @@ const (
 	maxRangeCount          = 64
 	maxDescribedRangeCount = 3
 	maxBoundSize           = 128
+	recoverySeverity       = 2
 )
 
 // NewIncident returns an incident of nodeID at now. identity distinguishes the event from that node's other events of kind.
@@ -75,6 +77,28 @@ func CountOmitted(last, omitted *pb.Incident) *pb.Incident {
 	return last
 }
 
+// getSeverity is highest for a recovery, and lowest for a lost peer, which loses nothing unless a second disk is faulty.
+func getSeverity(incident *pb.Incident) int {
+	switch incident.Kind {
+	case pb.IncidentKind_INCIDENT_KIND_RANGES_RECOVERED, pb.IncidentKind_INCIDENT_KIND_META_RECOVERED:
+		return recoverySeverity
+	case pb.IncidentKind_INCIDENT_KIND_PEER_LOST:
+		return 0
+	default:
+		return 1
+	}
+}
+
+// SelectDisplaced returns the index in the full list recorded of the oldest incident with the lowest severity, if added is more severe or
+// is a recovery. Otherwise it returns -1.
+func SelectDisplaced(recorded []*pb.Incident, added *pb.Incident) int {
+	lowest := slices.MinFunc(recorded, func(a, b *pb.Incident) int { return getSeverity(a) - getSeverity(b) })
+	if severity := getSeverity(added); severity <= getSeverity(lowest) && severity != recoverySeverity {
+		return -1
+	}
+	return slices.Index(recorded, lowest)
+}
+
 // DescribeIncident returns one line with the summary and the first ranges of incident.
 func DescribeIncident(incident *pb.Incident) string {
 	parts := []string{incident.Summary}
@@ -97,7 +121,7 @@ func DescribeIncident(incident *pb.Incident) string {
 		parts = append(parts, fmt.Sprintf("%d more ranges are affected", rangeCount))
 	}
 	if incident.OmittedIncidentCount > 0 {
-		parts = append(parts, fmt.Sprintf("%d later incidents, on any keys, are only in the nodes' logs", incident.OmittedIncidentCount))
+		parts = append(parts, fmt.Sprintf("%d other incidents, on any keys, are only in the nodes' logs", incident.OmittedIncidentCount))
 	}
 	return strings.Join(parts, "; ")
 }

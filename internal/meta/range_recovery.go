@@ -24,6 +24,10 @@ func (l *leader) recordRecovery(ctx context.Context, request *pb.RecordRecoveryR
 	if !l.getState().IsActive(version.MajorityRecovery) {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "a recovery needs a finalized upgrade")
 	}
+	if bounds := request.UnreportedBounds; bounds != nil && (bounds.FirstEpoch != 0) != l.getState().IsActive(version.RecoveryFence) {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "first_epoch=%d does not match the cluster version: run `perkv recover` with the "+
+			"release of that version", bounds.FirstEpoch)
+	}
 	command := request.CloneVT()
 	command.FirstRangeId = l.nextRangeID.Add(uint64(request.RangeCount)) - uint64(request.RangeCount)
 	if err := l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RecordRecovery{RecordRecovery: command}}); err != nil {
@@ -34,6 +38,7 @@ func (l *leader) recordRecovery(ctx context.Context, request *pb.RecordRecoveryR
 		return kv.NewError(pb.Code_CODE_CONDITION_FAILED, "another recovery has begun, with epoch=%d", current.RangeRecovery.StoreEpoch)
 	}
 	response.StoreEpoch, response.PlanDigest, response.FirstRangeId = request.StoreEpoch, request.PlanDigest, current.RangeRecovery.FirstRangeId
+	response.FenceTs = current.RangeRecovery.FenceTs
 	return l.waitForWitnesses(ctx)
 }
 

@@ -27,6 +27,7 @@ func newRangeStatuses(current state.State, a availability, ranges []*directory.R
 		entry := ranges[index]
 		status := &pb.RangeStatus{
 			Route: route, SizeBytes: entry.SizeBytes, DiskSizeBytes: entry.GetDiskSize(), Load: entry.Load, IsAvailable: a.isAvailable(entry),
+			TermStarts: entry.TermStarts,
 		}
 		if !a.hasLeader(entry) {
 			route.LeaderNodeId, status.Load = 0, 0

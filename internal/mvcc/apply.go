@@ -112,10 +112,10 @@ func (r *Range) applyKeyEffect(effect *keyEffect, current, prewritten *Lock) (ne
 		return current, fmt.Errorf("invariant 1 violated: key=%q start_ts=%d: expected no lock, found start_ts=%d",
 			effect.key, header.startTS, current.StartTS)
 	case header.operation == operationRollback && hasOwnLock:
-		r.addRollback(effect.key, header.startTS, current)
+		r.addRollback(effect, current)
 		return nil, nil
 	case header.operation == operationRollback:
-		r.addRollback(effect.key, header.startTS, nil)
+		r.addRollback(effect, nil)
 	case !hasOwnLock: // A request that names a key twice has two effects on it, and the second finds no lock.
 	case header.operation == operationCommit:
 		if header.marksSecondaries {
@@ -168,10 +168,13 @@ func (r *Range) addCommit(lock *Lock, commitTS kv.Timestamp, isSecondary bool) {
 }
 
 // addRollback writes the rollback record, and deletes the long value of lock if that is not nil.
-func (r *Range) addRollback(key []byte, startTS kv.Timestamp, lock *Lock) {
-	a, batch := &r.applier, r.getPendingBatch()
-	a.key = appendRecordKey(a.key[:0], columnRollback, key, startTS)
-	setKey(batch, a.key, nil)
+func (r *Range) addRollback(effect *keyEffect, lock *Lock) {
+	a, batch, key, startTS := &r.applier, r.getPendingBatch(), effect.key, effect.header.startTS
+	a.key, a.value = appendRecordKey(a.key[:0], columnRollback, key, startTS), a.value[:0]
+	if effect.header.isAfterFence {
+		a.value = append(a.value, flagAfterFence)
+	}
+	setKey(batch, a.key, a.value)
 	r.engine.recentRollbacks.addRecord(hashRollback(hashKey(key), startTS), startTS)
 	a.recordCount++
 	a.maxRollbackTS = max(a.maxRollbackTS, startTS)

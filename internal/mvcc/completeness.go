@@ -30,6 +30,29 @@ func (r *Range) GetCompleteTS(idleMarkTS kv.Timestamp) (kv.Timestamp, error) {
 	return completeTS, nil
 }
 
+// GetLowestCommitTS returns the lowest commit timestamp in the encoded effects, or 0 if they commit nothing.
+func GetLowestCommitTS(effects []byte) (lowestTS kv.Timestamp, err error) {
+	d := decoder{data: effects}
+	for len(d.data) > 0 {
+		header := d.readEffectHeader()
+		if header.operation == operationCommit && (lowestTS == 0 || header.timestamp < lowestTS) {
+			lowestTS = header.timestamp
+		}
+		for effect := (keyEffect{}); d.readKeyEffect(&header, &effect); {
+		}
+	}
+	return lowestTS, d.getError("effect")
+}
+
+// HasLockUpTo reports whether a transaction that started at or before maxStartTS has a lock, replicated or in memory.
+func (r *Range) HasLockUpTo(maxStartTS kv.Timestamp) bool {
+	isSelected := func(lock *Lock) bool { return lock.StartTS <= maxStartTS }
+	r.locks.mutex.Lock()
+	entries := r.locks.memoryTree.Items()
+	r.locks.mutex.Unlock()
+	return slices.ContainsFunc(entries, func(entry lockEntry) bool { return isSelected(entry.lock) }) || len(r.ListLocks(1, isSelected)) > 0
+}
+
 // maxTransactionPageSize bounds the records of one column in a result of ScanTransactions.
 const maxTransactionPageSize = 2 << 20
 
@@ -68,7 +91,9 @@ func (r *Range) ScanTransactions(ctx context.Context, request *pb.ScanTransactio
 				return errPageFull
 			}
 			if column == columnRollback {
-				addRecord(&pb.TransactionRecord{Kind: pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_ROLLBACK, StartTs: timestamp}, getKey)
+				addRecord(&pb.TransactionRecord{
+					Kind: pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_ROLLBACK, StartTs: timestamp, IsAfterFence: len(value) > 0,
+				}, getKey)
 			} else if timestamp > request.MinTs {
 				var commit commitRecord
 				if err := commit.decode(value, timestamp); err != nil {

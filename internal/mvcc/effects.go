@@ -31,6 +31,8 @@ const (
 	// flagMarksSecondaries is added to operationCommit by a leader whose engine keeps outcomes. The log carries it, so that
 	// all replicas write equal commit records.
 	flagMarksSecondaries = 0x40
+	// flagAfterFence is added to operationRollback if a recovery has ended the transaction. It is also the value of the rollback record.
+	flagAfterFence = 0x20
 
 	// kindLongPutWithValue is a kindLongPut that carries the value, where a checkpoint has only its size.
 	kindLongPutWithValue = kindLock + 1
@@ -43,6 +45,7 @@ type effectHeader struct {
 	timestamp kv.Timestamp // The commit timestamp or MinCommitTS. Equal to startTS in a rollback.
 
 	marksSecondaries bool // Only in a commit: the records of leader-timed locks other than the primary get flagSecondary.
+	isAfterFence     bool // Only in a rollback.
 
 	// Only in a prewrite.
 	isLeaderTimed bool
@@ -59,6 +62,9 @@ func (h *effectHeader) appendTo(buffer []byte) []byte {
 	}
 	if h.marksSecondaries {
 		operation |= flagMarksSecondaries
+	}
+	if h.isAfterFence {
+		operation |= flagAfterFence
 	}
 	buffer = binary.AppendUvarint(appendUint64s(append(buffer, operation), h.startTS), h.timestamp-h.startTS)
 	if h.operation == operationPrewrite {
@@ -85,6 +91,8 @@ func (d *decoder) readEffectHeader() effectHeader {
 		header.operation, header.isLeaderTimed = operationPrewrite, true
 	case operationCommit | flagMarksSecondaries:
 		header.operation, header.marksSecondaries = operationCommit, true
+	case operationRollback | flagAfterFence:
+		header.operation, header.isAfterFence = operationRollback, true
 	}
 	if header.operation == operationPrewrite {
 		header.ttlMS = uint32(d.readUvarint())
@@ -187,6 +195,12 @@ func (r *Range) newCommitWriter(effects *Effects, startTS, commitTS kv.Timestamp
 	r.commitOrder.recordCommit(commitTS)
 	writer := newEffectWriter(effects, operationCommit, startTS, commitTS)
 	writer.header.marksSecondaries = r.engine.keepsOutcomes()
+	return writer
+}
+
+func (r *Range) newRollbackWriter(effects *Effects, startTS kv.Timestamp) effectWriter {
+	writer := newEffectWriter(effects, operationRollback, startTS, startTS)
+	writer.header.isAfterFence = r.engine.config.GetFenceTS != nil && startTS <= r.engine.config.GetFenceTS()
 	return writer
 }
 

@@ -52,6 +52,8 @@ type Config struct {
 	engine.Config
 	ClusterID uint64
 	Metrics   prometheus.Registerer
+	// GetFenceTS, if not nil, returns RecoveryEpochs.fence_ts. A leader marks the rollback records of the transactions that started up to it.
+	GetFenceTS func() kv.Timestamp
 }
 
 func (c *Config) setDefaults() {

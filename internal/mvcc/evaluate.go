@@ -142,7 +142,7 @@ func (r *Range) addKeys(writer *effectWriter, reader *pointReader, keys [][]byte
 func (r *Range) EvaluateRollback(effects *Effects, keys [][]byte, startTS kv.Timestamp) error {
 	reader := r.engine.acquireReader()
 	defer reader.release()
-	writer := newEffectWriter(effects, operationRollback, startTS, startTS)
+	writer := r.newRollbackWriter(effects, startTS)
 	err := r.addKeys(&writer, reader, keys, func(state keyState) (percolator.Action, error) {
 		return percolator.RollbackKey(&state.KeyState)
 	})
@@ -157,7 +157,7 @@ func (r *Range) EvaluateRollback(effects *Effects, keys [][]byte, startTS kv.Tim
 func (r *Range) EvaluateResolution(effects *Effects, resolution *pb.LockResolution) error {
 	writer := r.newCommitWriter(effects, resolution.StartTs, resolution.CommitTs)
 	if resolution.CommitTs == 0 {
-		writer = newEffectWriter(effects, operationRollback, resolution.StartTs, resolution.StartTs)
+		writer = r.newRollbackWriter(effects, resolution.StartTs)
 	}
 	for _, key := range resolution.Keys {
 		state := r.loadLock(key, resolution.StartTs)
@@ -211,7 +211,9 @@ func (r *Range) EvaluateStatus(effects *Effects, request *pb.CheckStatusRequest,
 		if state.HasOwnLock() {
 			*response.ReplacedState = pb.TransactionState_TRANSACTION_STATE_LOCKED
 		}
-		appendKeyEffect(effects, operationRollback, key, startTS, startTS)
+		writer := r.newRollbackWriter(effects, startTS)
+		writer.addKey(key)
+		writer.finish(effects)
 	case action == percolator.ActionPush && pushTS <= request.ReadTs:
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "cannot push start_ts=%d to %d: expected more than read_ts=%d",
 			startTS, pushTS, request.ReadTs)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -23,7 +24,7 @@ const epochVersionShift = 32
 type Report struct {
 	Epoch        uint32         `json:"epoch"`
 	LostStoreIDs []kv.NodeID    `json:"lost_store_ids"`
-	Ranges       []PlannedRange `json:"ranges"` // The spans in doubt.
+	Ranges       []PlannedRange `json:"ranges"` // The spans in doubt, in key order.
 	// A snapshot at CompleteTS has every commit. It is 0 if a span is lost entirely.
 	CompleteTS kv.Timestamp `json:"complete_ts,string"`
 	// A transaction that wrote to a span in doubt may be lost, or incomplete, if it committed after that span's CompleteTS and started
@@ -41,33 +42,34 @@ func (r *Ranges) ApplyPlan(ctx context.Context, plan *Plan, onStep func(descript
 		return nil, err
 	}
 	onStep(fmt.Sprintf("Fencing the stores %v", plan.LostStoreIDs))
-	record, err := r.recordRecovery(ctx, plan, nil)
-	if err != nil {
+	if _, err := r.recordRecovery(ctx, plan, 0, nil); err != nil {
 		return nil, err
 	}
-	if len(plan.Ranges) > 0 || plan.Unfinished != nil {
-		if err := r.holdWindow(ctx, plan); err != nil {
-			return nil, fmt.Errorf("hold the timestamps in doubt: %w", err)
-		}
+	// The search also needs the rollback records of the transactions that started before the window.
+	if err := r.holdWindow(ctx, plan, 0); err != nil {
+		return nil, fmt.Errorf("hold the timestamps in doubt: %w", err)
 	}
 	onStep(fmt.Sprintf("Rebuilding %d ranges", len(plan.Ranges)))
-	if err := r.rebuildRanges(ctx, plan, record.FirstRangeId); err != nil {
+	fenceTS, err := r.rebuildRanges(ctx, plan)
+	if err != nil {
 		return nil, err
 	}
 	onStep("Waiting until every key is served")
 	if err := r.waitUntilServed(ctx); err != nil {
 		return nil, err
 	}
-	report := &Report{Epoch: plan.Epoch, LostStoreIDs: plan.LostStoreIDs, Ranges: plan.Ranges, Warnings: plan.Warnings}
+	report := &Report{Epoch: plan.Epoch, LostStoreIDs: plan.LostStoreIDs, Warnings: plan.Warnings}
 	if report.RecoveryTS, err = r.cluster.Meta.GetTimestamp(ctx); err != nil {
 		return nil, err
 	}
-	report.CompleteTS = plan.getBounds(report.RecoveryTS).CompleteTS
 	onStep("Searching every range for incomplete transactions")
-	if report.Audit, err = r.auditTransactions(ctx, plan, report.RecoveryTS); err != nil {
+	if err := r.fillReport(ctx, plan, cmp.Or(fenceTS, report.RecoveryTS), report); err != nil {
 		return nil, fmt.Errorf("every key is served, but the search for incomplete transactions has not finished: %w", err)
 	}
-	_, err = r.recordRecovery(ctx, plan, report)
+	if err := r.holdWindow(ctx, plan, report.CompleteTS); err != nil {
+		return nil, fmt.Errorf("hold the timestamps in doubt: %w", err)
+	}
+	_, err = r.recordRecovery(ctx, plan, 0, report)
 	return report, err
 }
 
@@ -94,8 +96,9 @@ func (r *Ranges) checkPlan(ctx context.Context, plan *Plan) error {
 	return plan.checkCurrent(current)
 }
 
-// recordRecovery fences the lost stores and records the incident. With a report, it completes the incident's summary.
-func (r *Ranges) recordRecovery(ctx context.Context, plan *Plan, report *Report) (*pb.RangeRecovery, error) {
+// recordRecovery fences the lost stores and records the incident. Until the recovery has finished, it raises the fence of transactions to
+// fenceTS. With a report, it finishes the recovery, and completes the incident's summary.
+func (r *Ranges) recordRecovery(ctx context.Context, plan *Plan, fenceTS kv.Timestamp, report *Report) (*pb.RangeRecovery, error) {
 	record := incident.NewIncident(pb.IncidentKind_INCIDENT_KIND_RANGES_RECOVERED, 0, time.Now(), uint64(plan.Epoch), plan.Digest)
 	record.Summary = summarizeRecovery(plan, report)
 	for _, planned := range plan.Ranges {
@@ -109,9 +112,10 @@ func (r *Ranges) recordRecovery(ctx context.Context, plan *Plan, report *Report)
 	}
 	request, response := &pb.RecordRecoveryRequest{
 		StoreEpoch: plan.Epoch, PlanDigest: plan.Digest, LostNodeIds: plan.LostStoreIDs, RangeCount: uint32(len(plan.Ranges)), Incident: record,
+		FenceTs: fenceTS,
 	}, &pb.RangeRecovery{}
 	if bounds := plan.getBounds(math.MaxUint64); report == nil {
-		request.UnreportedBounds = &pb.RecoveryBounds{CompleteTs: bounds.CompleteTS, LastCommitTs: bounds.LastCommitTS}
+		request.UnreportedBounds = &pb.RecoveryBounds{CompleteTs: bounds.CompleteTS, LastCommitTs: bounds.LastCommitTS, FirstEpoch: plan.getFirstEpoch()}
 	}
 	return response, explainConflict(r.cluster.Meta.Call(ctx, transport.MethodRecordRecovery, request, response))
 }
@@ -131,6 +135,9 @@ func summarizeRecovery(plan *Plan, report *Report) string {
 	if emptyCount := len(slices.DeleteFunc(slices.Clone(plan.Ranges), func(planned PlannedRange) bool { return !planned.IsEmpty })); emptyCount > 0 {
 		parts = append(parts, fmt.Sprintf("%d of them empty", emptyCount))
 	} else if completeTS := plan.getBounds(math.MaxUint64).CompleteTS; len(plan.Ranges) > 0 {
+		if report != nil {
+			completeTS = report.CompleteTS
+		}
 		parts = append(parts, fmt.Sprintf("which are complete up to the timestamp %d", completeTS))
 	}
 	if report == nil {
@@ -140,28 +147,29 @@ func summarizeRecovery(plan *Plan, report *Report) string {
 		"and could not verify %d", report.RecoveryTS, len(report.IncompleteTransactions), report.UnverifiedTransactionCount)), ", ")
 }
 
-// rebuildRanges waits until every survivor serves in the new epoch. The stores that supply data go first, so that an outdated copy
-// outlasts the rebuild of the best one.
-func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan, firstRangeID kv.RangeID) error {
-	var stores []*pb.NodeStatus
-	if err := retryTransient(ctx, func() error {
-		status, err := r.fetchStatus(ctx)
-		if err != nil {
-			return err
-		}
-		stores = listSurvivors(status, nil)
-		return r.checkSurvivors(ctx, plan, stores)
-	}); err != nil {
-		return err
+// rebuildRanges ends the transactions in flight, and returns their highest start timestamp. That is 0 only for a recovery that the previous
+// release has finished. The stores that supply data go first, so that an outdated copy outlasts the rebuild of the best one.
+func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan) (fenceTS kv.Timestamp, err error) {
+	if _, err := r.waitForSurvivors(ctx, plan.Epoch, 0); err != nil {
+		return 0, err
 	}
 	rebuildTS, err := r.cluster.Meta.GetTimestamp(ctx)
 	if err != nil {
-		return err
+		return 0, err
+	}
+	record, err := r.recordRecovery(ctx, plan, rebuildTS, nil)
+	if err != nil {
+		return 0, err
+	}
+	stores, err := r.waitForSurvivors(ctx, plan.Epoch, record.FenceTs)
+	if err != nil {
+		return 0, err
 	}
 	requests := map[kv.NodeID]*pb.RebuildRangesRequest{}
 	for _, store := range stores {
 		requests[store.NodeId] = &pb.RebuildRangesRequest{
 			NodeId: store.NodeId, Epoch: plan.Epoch, RetiredRangeIds: plan.RetiredRangeIDs, ExcludedReplicaIds: map[kv.RangeID]kv.ReplicaID{},
+			FirstUnreportedEpoch: plan.getFirstEpoch(),
 		}
 	}
 	for _, excluded := range plan.ExcludedReplicas {
@@ -171,10 +179,13 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan, firstRangeID kv.
 	}
 	for index, planned := range plan.Ranges {
 		rebuilt := &pb.RebuiltRange{Range: planned.getDescriptor()}
-		rebuilt.Range.RangeId, rebuilt.Range.Version = firstRangeID+kv.RangeID(index), uint64(plan.Epoch)<<epochVersionShift
-		rebuilt.Range.RecoveryWindows = []*pb.RecoveryWindow{{CompleteTs: planned.CompleteTS, RebuildTs: rebuildTS}}
+		rebuilt.Range.RangeId, rebuilt.Range.Version = record.FirstRangeId+kv.RangeID(index), uint64(plan.Epoch)<<epochVersionShift
+		rebuilt.Range.RecoveryWindows = []*pb.RecoveryWindow{{
+			CompleteTs: planned.CompleteTS, LastCommitTs: planned.LastCommitTS, RebuildTs: rebuildTS, Epoch: plan.Epoch, IsEmpty: planned.IsEmpty,
+		}}
 		if rebuilt.Range.Membership = kv.NewMembership(planned.StoreID); !planned.IsEmpty {
 			rebuilt.SourceRangeId, rebuilt.SourceEntry = planned.SourceRangeID, &pb.EntryId{Term: planned.LastTerm, Index: planned.LastIndex}
+			rebuilt.ReplacedIndex = planned.ReplacedIndex
 		}
 		if request := requests[planned.StoreID]; request != nil { // Otherwise the store was drained after an earlier call.
 			request.Ranges = append(request.Ranges, rebuilt)
@@ -189,25 +200,33 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan, firstRangeID kv.
 			}
 			return nil
 		}); err != nil {
-			return explainConflict(err)
+			return 0, explainConflict(err)
 		}
 	}
-	return nil
+	return record.FenceTs, nil
 }
 
-// checkSurvivors returns a transient error until each of stores serves in the epoch of plan.
-func (r *Ranges) checkSurvivors(ctx context.Context, plan *Plan, stores []*pb.NodeStatus) error {
-	responses, err := r.inspectSurvivors(ctx, stores, false)
-	if err != nil {
-		return err
-	}
-	for _, response := range responses {
-		if !response.IsServing || response.Epochs.GetStoreEpoch() < plan.Epoch {
-			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "store %d at %s does not serve in epoch %d yet: see its /health and its log",
-				response.Store.NodeId, response.Store.Address, plan.Epoch)
+// waitForSurvivors returns the stores that are not fenced, once each serves in epoch and has learned fenceTS.
+func (r *Ranges) waitForSurvivors(ctx context.Context, epoch uint32, fenceTS kv.Timestamp) (stores []*pb.NodeStatus, err error) {
+	err = retryTransient(ctx, func() error {
+		status, err := r.fetchStatus(ctx)
+		if err != nil {
+			return err
 		}
-	}
-	return nil
+		stores = listSurvivors(status, nil)
+		responses, err := r.inspectSurvivors(ctx, stores, false)
+		if err != nil {
+			return err
+		}
+		for _, response := range responses {
+			if !response.IsServing || response.Epochs.GetStoreEpoch() < epoch || response.Epochs.GetFenceTs() < fenceTS {
+				return kv.NewError(pb.Code_CODE_UNAVAILABLE, "store %d at %s does not serve in epoch %d yet: see its /health and its log",
+					response.Store.NodeId, response.Store.Address, epoch)
+			}
+		}
+		return nil
+	})
+	return stores, err
 }
 
 // waitUntilServed returns once leaders that can commit have reported ranges that tile the key space.

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -24,13 +25,16 @@ type Audit struct {
 	// AuditedAfterTS is the exclusive lower bound on the commit timestamps of the search. It is at least the GC safe point.
 	AuditedAfterTS          kv.Timestamp `json:"audited_after_ts,string"`
 	AuditedTransactionCount int          `json:"audited_transaction_count"` // The committed transactions that the search has checked.
-	IsAuditTruncated        bool         `json:"is_audit_truncated"`        // There were too many to check, or too many incomplete ones to list.
+	IsAuditTruncated        bool         `json:"is_audit_truncated"`        // There were too many to check, or too many to list.
 	// IncompleteTransactions have records that contradict each other.
 	IncompleteTransactions []Transaction `json:"incomplete_transactions"`
 	// UnverifiedTransactions committed after the last commit that a span in doubt has kept, so they may have lost keys there. No record
-	// lists the keys of a transaction. They are the earliest of UnverifiedTransactionCount.
+	// lists the keys of a transaction. They are the latest of UnverifiedTransactionCount.
 	UnverifiedTransactions     []Transaction `json:"unverified_transactions"`
 	UnverifiedTransactionCount int           `json:"unverified_transaction_count"`
+	// UnconfirmedTransactions may have been decided by log entries that no quorum is known to have accepted. Each may have been acknowledged,
+	// or may have failed for its caller. It can be in another list too.
+	UnconfirmedTransactions []Transaction `json:"unconfirmed_transactions"`
 }
 
 // Transaction describes the surviving records of a transaction.
@@ -39,10 +43,10 @@ type Transaction struct {
 	CommitTS          kv.Timestamp `json:"commit_ts,string"`
 	CommittedKeyCount int          `json:"committed_key_count"`
 	CommittedKeys     []Key        `json:"committed_keys"`   // At most maxReportedKeys of them.
-	UncommittedKeys   []Key        `json:"uncommitted_keys"` // Those that have a primary lock or a rollback record. Others may have left none.
+	UncommittedKeys   []Key        `json:"uncommitted_keys"` // Those that have a rollback record. Others may have left none.
 }
 
-// recordKinds is a set of pb.TransactionRecordKind, and of hasLateCommit.
+// recordKinds is a set of pb.TransactionRecordKind, and of the flags that follow those.
 type recordKinds uint8
 
 const (
@@ -50,7 +54,11 @@ const (
 	hasSecondaryCommit recordKinds = 1 << pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_SECONDARY_COMMIT
 	hasRollback        recordKinds = 1 << pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_ROLLBACK
 	hasPrimaryLock     recordKinds = 1 << pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_PRIMARY_LOCK
-	hasLateCommit      recordKinds = 1 << 7 // The commit timestamp is above a PlannedRange.LastCommitTS.
+
+	hasRebuiltRollback   recordKinds = 1 << 4 // A key in a rebuilt span is rolled back.
+	hasFencedRollback    recordKinds = 1 << 5 // A key outside those spans was rolled back after the fence.
+	hasUnconfirmedCommit recordKinds = 1 << 6 // The primary is in a rebuilt span, and has committed at or above its unconfirmed_ts.
+	hasLateCommit        recordKinds = 1 << 7 // The commit timestamp is above a PlannedRange.LastCommitTS.
 )
 
 func (k recordKinds) isCommitted() bool { return k&(hasCommit|hasSecondaryCommit) != 0 }
@@ -60,74 +68,97 @@ func (k recordKinds) isIncomplete() bool {
 	return k.isCommitted() && (k&hasCommit == 0 || k&(hasRollback|hasPrimaryLock) != 0)
 }
 
-// auditTransactions checks the transactions that committed after a span's CompleteTS and started up to recoveryTS. It scans twice: a
-// transaction that commits during the first pass can look incomplete there, but not in the second, which also collects the keys.
-func (r *Ranges) auditTransactions(ctx context.Context, plan *Plan, recoveryTS kv.Timestamp) (Audit, error) {
-	status, err := r.fetchStatus(ctx)
-	if err != nil {
-		return Audit{}, err
-	}
-	bounds := plan.getBounds(recoveryTS)
-	audit := Audit{AuditedAfterTS: max(bounds.CompleteTS, status.GcSafePoint), IncompleteTransactions: []Transaction{}, UnverifiedTransactions: []Transaction{}}
-	request, kindsByStartTS := &pb.ScanTransactionsRequest{MinTs: audit.AuditedAfterTS, MaxStartTs: recoveryTS}, map[kv.Timestamp]recordKinds{}
-	if err := r.scanTransactions(ctx, request, func(record *pb.TransactionRecord) {
-		kinds := kindsByStartTS[record.StartTs]
-		if kinds == 0 && len(kindsByStartTS) == maxAuditedCount {
-			audit.IsAuditTruncated = true
-			return
-		}
-		if record.CommitTs > bounds.LastCommitTS {
-			kinds |= hasLateCommit
-		}
-		kindsByStartTS[record.StartTs] = kinds | 1<<record.Kind
-	}); err != nil {
-		return Audit{}, err
-	}
-	if request.StartTimestamps = audit.selectTransactions(kindsByStartTS); len(request.StartTimestamps) > 0 {
-		err = r.listTransactions(ctx, request, bounds.LastCommitTS, &audit)
-	}
-	return audit, err
+// mayHaveLostLiveKeys reports whether the locks of the transaction in live ranges may have been rolled back because its commit was lost.
+func (k recordKinds) mayHaveLostLiveKeys() bool {
+	return k&hasRebuiltRollback != 0 && k&hasFencedRollback != 0
 }
 
-// selectTransactions sets the counts of a, and returns the ascending start timestamps for the second pass.
-func (a *Audit) selectTransactions(kindsByStartTS map[kv.Timestamp]recordKinds) []kv.Timestamp {
-	var incomplete, unverified []kv.Timestamp
-	for startTS, kinds := range kindsByStartTS {
-		if kinds.isCommitted() {
-			a.AuditedTransactionCount++
+// transactionSearch fills an Audit, and finds the keys of live ranges that may have lost a commit.
+type transactionSearch struct {
+	*Audit
+	firstEpoch uint32
+	bounds     Bounds // Of the rebuilt spans.
+
+	kindsByStartTS map[kv.Timestamp]recordKinds
+	// liveKeys maps each such key to the lowest start timestamp of its transactions.
+	liveKeys           map[string]kv.Timestamp
+	hasOmittedLiveKeys bool
+}
+
+// searchRanges checks the transactions that committed after a span's CompleteTS and started up to fenceTS, none of which has a lock. Its
+// second pass collects the keys.
+func (s *transactionSearch) searchRanges(ctx context.Context, r *Ranges, fenceTS kv.Timestamp) error {
+	status, err := r.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	s.AuditedAfterTS, s.kindsByStartTS = max(s.bounds.CompleteTS, status.GcSafePoint), map[kv.Timestamp]recordKinds{}
+	s.IncompleteTransactions, s.UnverifiedTransactions, s.UnconfirmedTransactions = []Transaction{}, []Transaction{}, []Transaction{}
+	request := &pb.ScanTransactionsRequest{MinTs: s.AuditedAfterTS, MaxStartTs: fenceTS}
+	if err := s.scanRecords(ctx, r, request, func(record *pb.TransactionRecord, kinds recordKinds) {
+		if s.kindsByStartTS[record.StartTs] == 0 && len(s.kindsByStartTS) == maxAuditedCount {
+			s.IsAuditTruncated, s.hasOmittedLiveKeys = true, s.hasOmittedLiveKeys || kinds&(hasRebuiltRollback|hasFencedRollback) != 0
+			return
 		}
-		if kinds.isIncomplete() {
-			incomplete = append(incomplete, startTS)
+		s.kindsByStartTS[record.StartTs] |= kinds
+	}); err != nil {
+		return err
+	}
+	if request.StartTimestamps = s.selectTransactions(); len(request.StartTimestamps) == 0 {
+		return nil
+	}
+	return s.listTransactions(ctx, r, request)
+}
+
+// selectTransactions sets the counts, and returns the ascending start timestamps for the second pass. Beyond maxListedCount, it omits the
+// unverified transactions first, and the earliest of each kind, because a survivor lacks the end of a log.
+func (s *transactionSearch) selectTransactions() []kv.Timestamp {
+	var urgent, unverified []kv.Timestamp
+	for startTS, kinds := range s.kindsByStartTS {
+		if kinds.isCommitted() {
+			s.AuditedTransactionCount++
+		}
+		if kinds&hasLateCommit != 0 && !kinds.isIncomplete() {
+			s.UnverifiedTransactionCount++
+		}
+		if kinds.isIncomplete() || kinds.mayHaveLostLiveKeys() || kinds&hasUnconfirmedCommit != 0 {
+			urgent = append(urgent, startTS)
 		} else if kinds&hasLateCommit != 0 {
 			unverified = append(unverified, startTS)
 		}
 	}
-	slices.Sort(incomplete)
+	slices.Sort(urgent)
 	slices.Sort(unverified)
-	selected := slices.Concat(incomplete, unverified)
-	selected = selected[:min(len(selected), maxListedCount)]
-	a.IsAuditTruncated = a.IsAuditTruncated || len(incomplete) > maxListedCount
-	a.UnverifiedTransactionCount = min(len(unverified), len(incomplete)+len(unverified)-len(selected)) // The second pass adds the listed ones.
+	selected := slices.Concat(unverified, urgent)
+	omittedCount := max(len(selected)-maxListedCount, 0)
+	for _, startTS := range selected[:omittedCount] {
+		s.IsAuditTruncated, s.hasOmittedLiveKeys = true, s.hasOmittedLiveKeys || s.kindsByStartTS[startTS].mayHaveLostLiveKeys()
+	}
+	selected = selected[omittedCount:]
 	slices.Sort(selected)
 	return selected
 }
 
-// listTransactions adds each of request.StartTimestamps to audit that is incomplete, or has committed after lastCommitTS.
-func (r *Ranges) listTransactions(ctx context.Context, request *pb.ScanTransactionsRequest, lastCommitTS kv.Timestamp, audit *Audit) error {
-	transactions, kindsByStartTS := map[kv.Timestamp]*Transaction{}, map[kv.Timestamp]recordKinds{}
+// listTransactions adds each of request.StartTimestamps to its lists.
+func (s *transactionSearch) listTransactions(ctx context.Context, r *Ranges, request *pb.ScanTransactionsRequest) error {
+	transactions := map[kv.Timestamp]*Transaction{}
 	for _, startTS := range request.StartTimestamps {
 		transactions[startTS] = &Transaction{StartTS: startTS, UncommittedKeys: []Key{}}
 	}
-	if err := r.scanTransactions(ctx, request, func(record *pb.TransactionRecord) {
+	s.liveKeys = map[string]kv.Timestamp{}
+	if err := s.scanRecords(ctx, r, request, func(record *pb.TransactionRecord, kinds recordKinds) {
 		transaction := transactions[record.StartTs]
 		keys := &transaction.UncommittedKeys
-		if kindsByStartTS[record.StartTs] |= 1 << record.Kind; record.CommitTs != 0 {
+		if record.CommitTs != 0 {
 			keys, transaction.CommitTS = &transaction.CommittedKeys, record.CommitTs
 			transaction.CommittedKeyCount++
 		}
 		if len(*keys) < maxReportedKeys {
 			*keys = append(*keys, bytes.Clone(record.Key))
 		}
+		if kinds&hasFencedRollback != 0 && s.kindsByStartTS[record.StartTs].mayHaveLostLiveKeys() {
+			s.addLiveKey(record.Key, record.StartTs)
+		}
 	}); err != nil {
 		return err
 	}
@@ -135,25 +166,80 @@ func (r *Ranges) listTransactions(ctx context.Context, request *pb.ScanTransacti
 	if err != nil {
 		return err
 	}
-	audit.AuditedAfterTS = max(audit.AuditedAfterTS, status.GcSafePoint) // GC may have deleted a primary's record during the scans.
+	s.AuditedAfterTS = max(s.AuditedAfterTS, status.GcSafePoint) // GC may have deleted a primary's record during the scans.
 	for _, startTS := range request.StartTimestamps {
-		transaction := transactions[startTS]
+		transaction, kinds := transactions[startTS], s.kindsByStartTS[startTS]
+		if transaction.CommitTS <= s.AuditedAfterTS {
+			continue
+		}
 		slices.SortFunc(transaction.CommittedKeys, func(a, b Key) int { return bytes.Compare(a, b) })
-		switch {
-		case transaction.CommitTS <= audit.AuditedAfterTS:
-		case kindsByStartTS[startTS].isIncomplete():
-			audit.IncompleteTransactions = append(audit.IncompleteTransactions, *transaction)
-		case transaction.CommitTS > lastCommitTS:
-			audit.UnverifiedTransactions = append(audit.UnverifiedTransactions, *transaction)
-			audit.UnverifiedTransactionCount++
+		if kinds.isIncomplete() {
+			s.IncompleteTransactions = append(s.IncompleteTransactions, *transaction)
+		} else if kinds&hasLateCommit != 0 {
+			s.UnverifiedTransactions = append(s.UnverifiedTransactions, *transaction)
+		}
+		if kinds&hasUnconfirmedCommit != 0 {
+			s.UnconfirmedTransactions = append(s.UnconfirmedTransactions, *transaction)
 		}
 	}
 	return nil
 }
 
-// scanTransactions passes each record that template selects to visit, one at a time, and only once if it has a key. The confirmed
-// leader of every key responds.
-func (r *Ranges) scanTransactions(ctx context.Context, template *pb.ScanTransactionsRequest, visit func(*pb.TransactionRecord)) error {
+func (s *transactionSearch) addLiveKey(key []byte, startTS kv.Timestamp) {
+	if lowestTS, isKnown := s.liveKeys[string(key)]; isKnown {
+		s.liveKeys[string(key)] = min(lowestTS, startTS)
+	} else if len(s.liveKeys) < maxListedCount {
+		s.liveKeys[string(key)] = startTS
+	} else {
+		s.IsAuditTruncated, s.hasOmittedLiveKeys = true, true
+	}
+}
+
+// listLiveSpans returns one span for each key of liveKeys, or the whole key space if the search has omitted some.
+func (s *transactionSearch) listLiveSpans() (spans []PlannedRange) {
+	if s.hasOmittedLiveKeys {
+		return []PlannedRange{{IsLive: true, CompleteTS: s.bounds.CompleteTS, LastCommitTS: s.bounds.LastCommitTS}}
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.liveKeys)) {
+		completeTS := max(s.liveKeys[key], s.bounds.CompleteTS) // A lost commit follows both.
+		spans = append(spans, PlannedRange{StartKey: Key(key), EndKey: Key(key + "\x00"), IsLive: true, CompleteTS: completeTS, LastCommitTS: completeTS})
+	}
+	return spans
+}
+
+// scanRecords passes each record that request selects to visit, one at a time, and only once if it has a key.
+func (s *transactionSearch) scanRecords(
+	ctx context.Context, r *Ranges, request *pb.ScanTransactionsRequest, visit func(*pb.TransactionRecord, recordKinds),
+) error {
+	return r.scanRanges(ctx, request, func(page *pb.ScanTransactionsResponse) {
+		window := mergeWindows(page.Range, s.firstEpoch)
+		for _, record := range page.Records {
+			if kv.IsBeforeEnd(record.Key, page.ResumeKey) { // The next page repeats a later key.
+				visit(record, s.classifyRecord(record, window))
+			}
+		}
+	})
+}
+
+// classifyRecord takes a nil window for a record outside the rebuilt spans.
+func (s *transactionSearch) classifyRecord(record *pb.TransactionRecord, window *pb.RecoveryWindow) recordKinds {
+	kinds := recordKinds(1) << record.Kind
+	switch {
+	case kinds == hasRollback && window != nil:
+		kinds |= hasRebuiltRollback
+	case record.IsAfterFence:
+		kinds |= hasFencedRollback
+	case kinds == hasCommit && window != nil && record.CommitTs >= window.UnconfirmedTs:
+		kinds |= hasUnconfirmedCommit
+	}
+	if record.CommitTs > s.bounds.LastCommitTS {
+		kinds |= hasLateCommit
+	}
+	return kinds
+}
+
+// scanRanges sends template to the confirmed leader of every key, and passes the responses to visit, one at a time.
+func (r *Ranges) scanRanges(ctx context.Context, template *pb.ScanTransactionsRequest, visit func(*pb.ScanTransactionsResponse)) error {
 	startKeys := [][]byte{nil} // Ranges never merge, so each of these stays the start of a range.
 	if err := r.visitDirectory(ctx, func(entry *pb.RangeStatus) error {
 		if startKey := entry.Route.Range.StartKey; len(startKey) > 0 {
@@ -173,11 +259,7 @@ func (r *Ranges) scanTransactions(ctx context.Context, template *pb.ScanTransact
 				return err
 			}
 			visitMutex.Lock()
-			for _, record := range page.Records {
-				if kv.IsBeforeEnd(record.Key, page.ResumeKey) { // The next page repeats a later key.
-					visit(record)
-				}
-			}
+			visit(page)
 			visitMutex.Unlock()
 			if key = page.ResumeKey; len(key) == 0 || !kv.IsBeforeEnd(key, endKeys[index]) {
 				return nil

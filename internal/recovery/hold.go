@@ -13,9 +13,12 @@ import (
 // HoldTTL is the time for which ApplyPlan keeps the window in doubt readable.
 const HoldTTL = time.Hour
 
-// holdWindow keeps the window in doubt of plan above the safe point, as far as it still is. The safe point stops while a range is
+// holdWindow keeps the timestamps from holdTS on above the safe point, as far as they still are. The safe point stops while a range is
 // unavailable. After an outage that has outlasted the GC retention, it would pass the window as soon as every key is served.
-func (r *Ranges) holdWindow(ctx context.Context, plan *Plan) error {
+func (r *Ranges) holdWindow(ctx context.Context, plan *Plan, holdTS kv.Timestamp) error {
+	if len(plan.Ranges) == 0 && plan.Unfinished == nil {
+		return nil
+	}
 	for {
 		status, err := r.fetchStatus(ctx)
 		if err != nil {
@@ -26,7 +29,7 @@ func (r *Ranges) holdWindow(ctx context.Context, plan *Plan) error {
 			return err
 		}
 		err = r.cluster.Meta.Call(ctx, transport.MethodSetHold, &pb.Hold{
-			Name: fmt.Sprintf("recovery-%d", plan.Epoch), Timestamp: max(plan.getBounds(requestTS).CompleteTS, status.ReadSafePoint),
+			Name: fmt.Sprintf("recovery-%d", plan.Epoch), Timestamp: max(holdTS, status.ReadSafePoint),
 			TtlMs: uint64(HoldTTL.Milliseconds()), RequestTs: requestTS,
 		}, &pb.Empty{})
 		switch {

@@ -5,10 +5,13 @@
 //  1. A lost node is fenced, durably, before any survivor changes.
 //  2. A group that has lost its majority is replaced by one with new ids, and never continued.
 //  3. Each step is idempotent, and leaves a state from which the same command, or a new plan, continues.
+//  4. No transaction that started before the rebuild commits after the search for incomplete ones has begun.
+//  5. The report follows from the ranges' own records, so a repetition or a later plan can produce it.
 package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -34,9 +37,11 @@ type Plan struct {
 	// ExcludedReplicas belong to live ranges, and supply keys that those ranges no longer hold.
 	ExcludedReplicas []Replica `json:"excluded_replicas,omitempty"`
 	// Unfinished is not nil if the previous recovery has not finished. It may have rebuilt spans that Ranges lacks.
-	Unfinished *Bounds  `json:"unfinished_recovery"`
-	Warnings   []string `json:"warnings"`
-	Digest     uint64   `json:"digest,string"` // Of the other fields.
+	Unfinished *Bounds `json:"unfinished_recovery"`
+	// FirstUnreportedEpoch is the lowest epoch among the unfinished recoveries, if meta has recorded it.
+	FirstUnreportedEpoch uint32   `json:"first_unreported_epoch,omitempty"`
+	Warnings             []string `json:"warnings"`
+	Digest               uint64   `json:"digest,string"` // Of the other fields.
 }
 
 // Replica identifies one replica of a range.
@@ -58,12 +63,17 @@ type PlannedRange struct {
 	StoreID  kv.NodeID `json:"store_id"`
 	// IsEmpty means that no replica has survived, so every key of the span is lost.
 	IsEmpty bool `json:"is_empty"`
+	// IsLive occurs only in a Report. The span was not rebuilt, but may have lost the commit of a transaction whose primary key was.
+	IsLive bool `json:"is_live,omitempty"`
 	// SourceRangeID is the range whose replica on StoreID supplies the data. For an empty range, it is the one that meta last had
 	// at StartKey, or 0.
 	SourceRangeID kv.RangeID `json:"source_range_id"`
 	LastTerm      uint64     `json:"last_term"` // Of the source's log.
 	LastIndex     uint64     `json:"last_index"`
-	// CompleteTS is the timestamp up to which the source has every commit of the span. It is 0 for an empty range.
+	// ReplacedIndex, if not 0, is the index from which the source's log is void, because a later term has committed an entry there.
+	ReplacedIndex uint64 `json:"replaced_index,omitempty"`
+	// CompleteTS is the timestamp up to which the source has every commit of the span. It is 0 for an empty range. The rebuild may raise
+	// it and LastCommitTS, because a store that waits for meta has not replayed its log.
 	CompleteTS kv.Timestamp `json:"complete_ts,string"`
 	// LastCommitTS is the highest timestamp of a commit or an idle mark that the source has applied. A
 	// transaction whose lock it lacks commits later.
@@ -103,10 +113,23 @@ func (p *Plan) getBounds(maxTS kv.Timestamp) Bounds {
 	if p.Unfinished != nil {
 		bounds = Bounds{min(maxTS, p.Unfinished.CompleteTS), min(maxTS, p.Unfinished.LastCommitTS)}
 	}
-	for _, planned := range p.Ranges {
-		bounds = Bounds{min(bounds.CompleteTS, planned.CompleteTS), min(bounds.LastCommitTS, planned.LastCommitTS)}
+	return bounds.includeRanges(p.Ranges)
+}
+
+// includeRanges returns b, lowered to the bounds of ranges.
+func (b Bounds) includeRanges(ranges []PlannedRange) Bounds {
+	for _, planned := range ranges {
+		b = Bounds{min(b.CompleteTS, planned.CompleteTS), min(b.LastCommitTS, planned.LastCommitTS)}
 	}
-	return bounds
+	return b
+}
+
+// getFirstEpoch returns the lowest epoch whose spans the report of p lists.
+func (p *Plan) getFirstEpoch() uint32 {
+	if p.Unfinished == nil {
+		return p.Epoch
+	}
+	return cmp.Or(p.FirstUnreportedEpoch, p.Epoch-1)
 }
 
 func (p *Plan) computeDigest() uint64 {

@@ -88,7 +88,7 @@ func (r *Ranges) fetchStatus(ctx context.Context) (*pb.GetStatusResponse, error)
 	if err := r.cluster.Meta.Call(ctx, transport.MethodGetStatus, &pb.Empty{}, status); err != nil {
 		return nil, fmt.Errorf("ask the meta leader, which `perkv recover meta` brings back if its majority is lost too: %w", err)
 	}
-	if !version.DecodePair(status.ClusterVersion).Active.Includes(version.MajorityRecovery) {
+	if !version.DecodePair(status.ClusterVersion).Active.Includes(version.RecoveryFence) {
 		return nil, errors.New("a recovery needs a finalized upgrade: run `perkv node declare-lost` for each lost store, restart the other " +
 			"nodes with this binary, and run `perkv upgrade finalize`")
 	}
@@ -113,7 +113,7 @@ func (r *Ranges) CreatePlan(ctx context.Context, lostIDs []kv.NodeID) (plan *Pla
 		}
 		plan = &Plan{ClusterID: admin.FormatClusterID(status.ClusterId), Epoch: status.Epochs.GetStoreEpoch() + 1, LostStoreIDs: lostIDs}
 		if bounds := status.RangeRecovery.GetUnreportedBounds(); bounds != nil {
-			plan.Unfinished = &Bounds{bounds.CompleteTs, bounds.LastCommitTs}
+			plan.Unfinished, plan.FirstUnreportedEpoch = &Bounds{bounds.CompleteTs, bounds.LastCommitTs}, bounds.FirstEpoch
 		}
 		return r.fillPlan(ctx, plan, stores)
 	})
@@ -198,12 +198,10 @@ func (r *Ranges) fillPlan(ctx context.Context, plan *Plan, stores []*pb.InspectS
 	plan.RetiredRangeIDs, plan.Warnings = surviving.listRetiredRanges(), listWarnings(plan, stores)
 	for _, entry := range directory {
 		descriptor := entry.Route.Range
-		index, _ := slices.BinarySearchFunc(plan.Ranges, descriptor.StartKey, func(planned PlannedRange, key []byte) int {
-			return compareFlags(kv.IsBeforeEnd(key, planned.EndKey), true)
-		})
+		index := findOverlap(plan.Ranges, descriptor)
 		// The stores were inspected at different times, between which a live range can split and move.
 		_, isRetired := slices.BinarySearch(plan.RetiredRangeIDs, descriptor.RangeId)
-		isPlanned := index < len(plan.Ranges) && kv.HasOverlap(plan.Ranges[index].getDescriptor(), descriptor)
+		isPlanned := index >= 0
 		if entry.IsAvailable && (isRetired || isPlanned) {
 			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "range %d has a leader, although the stores report no majority for it", descriptor.RangeId)
 		}
@@ -217,8 +215,8 @@ func (r *Ranges) fillPlan(ctx context.Context, plan *Plan, stores []*pb.InspectS
 // listWarnings names an unfinished recovery, and the copies that the plan does not use and that the stores delete once every range is available.
 func listWarnings(plan *Plan, stores []*pb.InspectStoreResponse) (warnings []string) {
 	if plan.Unfinished != nil {
-		warnings = append(warnings, fmt.Sprintf("the recovery of epoch %d has not finished, so the spans of its plan and of its incident are "+
-			"in doubt too, from the timestamp %d on", plan.Epoch-1, plan.Unfinished.CompleteTS))
+		warnings = append(warnings, fmt.Sprintf("the recovery of epoch %d has not finished, so the report of this plan also lists the "+
+			"spans that it has rebuilt", plan.Epoch-1))
 	}
 	for _, store := range stores {
 		if len(store.FormerNodeIds) > 0 {

@@ -31,6 +31,7 @@ type group struct {
 	lastEntry  *pb.EntryId         // Of the most recent log.
 	committed  *pb.RangeDescriptor // The newest descriptor of the candidates.
 	membership *pb.Membership      // The newest one of the candidates and of meta's directory.
+	termStarts []*pb.EntryId       // From meta's directory. Each is committed.
 	isLive     bool                // A majority of its voters survives.
 }
 
@@ -64,6 +65,7 @@ func newSurvivors(stores []*pb.InspectStoreResponse, directory []*pb.RangeStatus
 	for _, entry := range directory { // Excluded replicas may be all that is left of a range, and a majority of a former membership.
 		if g := s.groups[entry.Route.Range.RangeId]; g != nil {
 			g.addMembership(entry.Route.Range.Membership)
+			g.termStarts = append(g.termStarts, entry.TermStarts...)
 		}
 	}
 	for _, g := range s.groups {
@@ -123,6 +125,17 @@ func (s *survivors) hasMajority(g *group) bool {
 func (c *candidate) isUsable() bool {
 	isMember := kv.FindReplica(c.group.membership, c.storeID) == c.replicaID
 	return (!c.group.isLive || !isMember) && (c.parent == nil || c.parent.isUsable())
+}
+
+// getReplacedIndex returns the lowest index in the log of c at which a later term has committed an entry, or 0. A later term alone proves
+// nothing, because its leader may have kept the whole log, whose last entries may then be acknowledged.
+func (c *candidate) getReplacedIndex() (index uint64) {
+	for _, start := range c.group.termStarts {
+		if start.Term > c.LastEntry.GetTerm() && start.Index <= cmp.Or(index, c.LastEntry.GetIndex()) {
+			index = start.Index
+		}
+	}
+	return index
 }
 
 // appendExcluded appends c and its ancestors to excluded, as far as they belong to live ranges and are new to it. c is usable.
@@ -192,7 +205,7 @@ func (s *survivors) selectRanges() (ranges []PlannedRange, excluded []Replica, e
 				"split: if this lasts, restart that store", planned.FormatSpan(), owner.source.storeID)
 		default:
 			source := owner.source
-			excluded = source.appendExcluded(excluded)
+			excluded, planned.ReplacedIndex = source.appendExcluded(excluded), source.getReplacedIndex()
 			planned.StoreID, planned.SourceRangeID, planned.CompleteTS = source.storeID, source.group.rangeID, source.CompleteTs
 			planned.LastTerm, planned.LastIndex, planned.LastCommitTS = source.LastEntry.GetTerm(), source.LastEntry.GetIndex(), source.LastCommitTs
 		}

@@ -117,7 +117,7 @@ func (r *reporter) takeReports(request *pb.StoreHeartbeatRequest) (reported []*r
 			keySize += view.descriptor.SizeVT()
 			request.Ranges = append(request.Ranges, &pb.RangeReport{
 				Range: view.descriptor, Term: view.leadership.Term, SizeBytes: view.sizeBytes.Load(), Load: view.load.getRate(),
-				DiskSizeBytes: view.diskSizeBytes.Load(), HighestCommitTs: view.columns.GetHighestCommitTS(),
+				DiskSizeBytes: view.diskSizeBytes.Load(), HighestCommitTs: view.columns.GetHighestCommitTS(), TermStartIndex: view.termStartIndex,
 			})
 		}
 	}

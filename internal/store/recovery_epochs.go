@@ -13,7 +13,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// metaEpochFile holds a pb.SealStoreRequest. The store epoch needs no file, because a store registers before it serves.
+// metaEpochFile holds a pb.SealStoreRequest. The store epoch and the fence need no file, because a store registers before it serves.
 const metaEpochFile = "meta-epoch"
 
 // storeEpochs makes the store present its recovery epoch, and reject the nodes that a recovery has fenced.
@@ -24,6 +24,7 @@ type storeEpochs struct {
 	positions *metaPositions
 
 	storeEpoch atomic.Uint32
+	fenceTS    atomic.Uint64                       // RecoveryEpochs.fence_ts.
 	seal       atomic.Pointer[pb.SealStoreRequest] // The content of metaEpochFile. Never nil.
 
 	mutex syncutil.IOMutex   // Serializes the changes, and guards meta.
@@ -46,7 +47,7 @@ func loadEpochs(directory *datadir.Directory, listener *transport.Server, pool *
 }
 
 func (e *storeEpochs) getEpochs() *pb.RecoveryEpochs {
-	return &pb.RecoveryEpochs{StoreEpoch: e.storeEpoch.Load(), MetaEpoch: e.seal.Load().MetaEpoch}
+	return &pb.RecoveryEpochs{StoreEpoch: e.storeEpoch.Load(), MetaEpoch: e.seal.Load().MetaEpoch, FenceTs: e.fenceTS.Load()}
 }
 
 // listMetaAddresses returns the members of the last recovered meta group, if the store took part in that recovery.
@@ -74,8 +75,9 @@ func (e *storeEpochs) enforceEpochs() {
 // adoptEpochs takes the epochs of a response in which the meta leader has accepted the store. They may be nil. On a full disk, the
 // next heartbeat repeats the write.
 func (e *storeEpochs) adoptEpochs(epochs *pb.RecoveryEpochs) error {
-	if epochs.GetStoreEpoch() > e.storeEpoch.Load() {
+	if epochs.GetStoreEpoch() > e.storeEpoch.Load() || epochs.GetFenceTs() > e.fenceTS.Load() {
 		e.mutex.Lock()
+		e.fenceTS.Store(max(e.fenceTS.Load(), epochs.FenceTs))
 		e.storeEpoch.Store(max(e.storeEpoch.Load(), epochs.StoreEpoch))
 		e.enforceEpochs()
 		e.mutex.Unlock()

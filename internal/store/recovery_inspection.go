@@ -127,6 +127,9 @@ func (s *Server) inspectFiles(inspection *replicaInspection) (err error) {
 }
 
 func (s *store) serveScanTransactions(ctx context.Context, request *pb.ScanTransactionsRequest, response *pb.ScanTransactionsResponse) error {
+	if request.ResolvesLocks {
+		return s.resolveFencedLocks(ctx, request.StartKey, response)
+	}
 	view, err := s.findLeader(ctx, request.StartKey)
 	if err != nil {
 		return err
@@ -134,6 +137,7 @@ func (s *store) serveScanTransactions(ctx context.Context, request *pb.ScanTrans
 	if err := view.confirmLeadership(); err != nil {
 		return err
 	}
+	response.Range = view.descriptor
 	err = view.columns.ScanTransactions(ctx, request, response)
 	if !view.isCurrent() || ctx.Err() != nil {
 		return s.newInterruptedError()

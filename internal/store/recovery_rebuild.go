@@ -33,7 +33,7 @@ func (b *rangeRebuilder) rebuildRanges(_ context.Context, request *pb.RebuildRan
 			descriptor := r.view.Load().descriptor
 			_, isRetired := slices.BinarySearch(request.RetiredRangeIds, descriptor.RangeId)
 			if isRetired || kv.FindReplica(descriptor.Membership, s.nodeID) == request.ExcludedReplicaIds[descriptor.RangeId] {
-				if err := b.retireReplica(descriptor.RangeId, request.Ranges); err != nil {
+				if err := b.retireReplica(descriptor.RangeId, request); err != nil {
 					return err
 				}
 				isRetiring = true
@@ -53,15 +53,15 @@ func (b *rangeRebuilder) rebuildRanges(_ context.Context, request *pb.RebuildRan
 	return nil
 }
 
-// retireReplica replaces the replica of rangeID with those of ranges whose source it is.
-func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, ranges []*pb.RebuiltRange) error {
+// retireReplica replaces the replica of rangeID with those of request.Ranges whose source it is.
+func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, request *pb.RebuildRangesRequest) error {
 	s := b.store
 	var parts []*pb.RangeState
 	var log *inspectedLog
 	check := func(stored multiraft.StoredLog) (err error) {
 		if log, err = readInspectedLog(stored, stored.StateMachine.(*replica).getState()); err == nil {
 			log.raiseCommitIndex(s.host.HasSeenGroup)
-			parts, err = selectParts(log, ranges, s.getSafePoint())
+			parts, err = selectParts(log, request, s.getSafePoint())
 		}
 		return err
 	}
@@ -70,7 +70,11 @@ func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, ranges []*pb.RebuiltR
 	if err := s.host.RetireGroup(rangeID, check, func(stored multiraft.StoredLog) (err error) {
 		retired = stored.StateMachine.(*replica)
 		retired.stopServing()
-		if err := stored.ReplayAfter(log.getAppliedEntry(), newRetiredApplier(retired, log, s.nodeID)); err != nil {
+		meter := &windowMeter{replica: retired, commit: log.commit}
+		if err := stored.ReplayAfter(log.getAppliedEntry(), newRetiredApplier(meter, log, s.nodeID)); err != nil {
+			return err
+		}
+		if err := meter.updateWindows(parts); err != nil {
 			return err
 		}
 		successors, err = retired.columns.Reassign(parts)
@@ -88,11 +92,12 @@ func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, ranges []*pb.RebuiltR
 	}))
 }
 
-// selectParts returns those of ranges that overlap the replica of log. It fails if the plan has expected another replica there.
-// The parts inherit the recovery windows in which a cursor may still be at or above safePoint.
-func selectParts(log *inspectedLog, ranges []*pb.RebuiltRange, safePoint kv.Timestamp) (parts []*pb.RangeState, err error) {
+// selectParts returns those of request.Ranges that overlap the replica of log. It fails if the plan has expected another replica there.
+// The parts inherit the recovery windows in which a cursor may still be at or above safePoint, and those that no report has listed. It
+// sets log.replacedIndex.
+func selectParts(log *inspectedLog, request *pb.RebuildRangesRequest, safePoint kv.Timestamp) (parts []*pb.RangeState, err error) {
 	source, _ := log.applyCommittedChanges(log.state.Range)
-	for _, rebuilt := range ranges {
+	for _, rebuilt := range request.Ranges {
 		part, isSource := rebuilt.Range, rebuilt.SourceRangeId == source.RangeId
 		if !isSource && !kv.HasOverlap(part, source) {
 			continue
@@ -102,10 +107,10 @@ func selectParts(log *inspectedLog, ranges []*pb.RebuiltRange, safePoint kv.Time
 				"range_id=%d with the keys [%.64q, %.64q), which ends at {%v}", source.RangeId, source.StartKey, source.EndKey, log.lastEntry,
 				rebuilt.SourceRangeId, part.StartKey, part.EndKey, rebuilt.SourceEntry)
 		}
-		part = part.CloneVT()
+		log.replacedIndex, part = rebuilt.ReplacedIndex, part.CloneVT()
 		part.Restore = source.Restore
 		for _, window := range source.RecoveryWindows {
-			if window.RebuildTs >= safePoint {
+			if window.RebuildTs >= safePoint || window.Epoch != 0 && window.Epoch >= request.FirstUnreportedEpoch {
 				part.RecoveryWindows = append(part.RecoveryWindows, window)
 			}
 		}

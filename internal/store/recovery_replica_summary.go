@@ -11,16 +11,17 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// A recovery applies every write of a log, but only the committed changes of its descriptor. An uncommitted split may have been replaced
+// A recovery applies every write of a log that is not proven void, but only the committed changes of its descriptor. An uncommitted split may have been replaced
 // by another one with the same version, and a directory or a cache that saw its descriptors would reject the real ones for good.
 
 // inspectedLog holds the unapplied entries of one log that change its descriptor. It implements multiraft.EntryApplier.
 type inspectedLog struct {
-	summary   *pb.LogSummary
-	state     *pb.RangeState // Nil if the replica is uninitialized.
-	commit    uint64
-	lastEntry *pb.EntryId // Of those that follow getAppliedEntry.
-	changes   []descriptorChange
+	summary       *pb.LogSummary
+	state         *pb.RangeState // Nil if the replica is uninitialized.
+	commit        uint64
+	lastEntry     *pb.EntryId // Of those that follow getAppliedEntry.
+	changes       []descriptorChange
+	replacedIndex uint64 // RebuiltRange.replaced_index.
 
 	completeTS, lastCommitTS kv.Timestamp
 }
@@ -105,18 +106,19 @@ func (l *inspectedLog) applyCommittedChanges(descriptor *pb.RangeDescriptor) (_ 
 	return descriptor, children
 }
 
-// retiredApplier passes the log of a retired replica to target, without the uncommitted changes of its descriptor.
+// retiredApplier passes the log of a retired replica to target, without the void entries and the uncommitted changes of its descriptor.
 type retiredApplier struct {
-	target multiraft.EntryApplier
-	nodeID kv.NodeID
-	commit uint64
+	target        multiraft.EntryApplier
+	nodeID        kv.NodeID
+	commit        uint64
+	replacedIndex uint64
 	// logVersion is the version at which commands take effect, and targetVersion the one that target has.
 	logVersion, targetVersion uint64
 }
 
 func newRetiredApplier(target multiraft.EntryApplier, log *inspectedLog, nodeID kv.NodeID) *retiredApplier {
 	version := log.state.Range.Version
-	return &retiredApplier{target: target, nodeID: nodeID, commit: log.commit, logVersion: version, targetVersion: version}
+	return &retiredApplier{target: target, nodeID: nodeID, commit: log.commit, replacedIndex: log.replacedIndex, logVersion: version, targetVersion: version}
 }
 
 // ApplyMembership also omits the replica's own removal, after which a split would delete the data of its new ranges.
@@ -128,6 +130,9 @@ func (a *retiredApplier) ApplyMembership(index, term uint64, membership *pb.Memb
 }
 
 func (a *retiredApplier) ApplyCommands(index, term uint64, commands []multiraft.Command) error {
+	if a.replacedIndex != 0 && index >= a.replacedIndex && index > a.commit {
+		return nil
+	}
 	var passed []multiraft.Command
 	for _, command := range commands {
 		change, isChange, err := decodeDescriptorChange(index, command.Data)
@@ -163,8 +168,7 @@ func newReplicaInspection(response *pb.InspectStoreResponse) *replicaInspection 
 func (i *replicaInspection) addLog(stored multiraft.StoredLog, state *pb.RangeState, columns *mvcc.Range) error {
 	log, err := readInspectedLog(stored, state)
 	if err == nil && columns != nil {
-		log.completeTS, err = columns.GetCompleteTS(state.IdleMarkTs)
-		log.lastCommitTS = max(columns.GetHighestCommitTS(), state.IdleMarkTs)
+		log.completeTS, log.lastCommitTS, err = measureBounds(columns, state.IdleMarkTs)
 	}
 	i.logs[stored.Summary.RangeId], i.response.Logs = log, append(i.response.Logs, stored.Summary)
 	return err

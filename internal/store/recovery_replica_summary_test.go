@@ -76,7 +76,7 @@ func TestRetiredLogAppliesEveryWriteButOnlyCommittedSplits(t *testing.T) {
 
 	// The plan has expected the split at f, and so the retirement would delete the keys of range 4.
 	planned := &pb.RebuiltRange{Range: &pb.RangeDescriptor{StartKey: []byte("f"), EndKey: []byte("m")}, SourceRangeId: 4}
-	if _, err := selectParts(log, []*pb.RebuiltRange{planned}, 0); !kv.HasCode(err, pb.Code_CODE_CONDITION_FAILED) {
+	if _, err := selectParts(log, &pb.RebuildRangesRequest{Ranges: []*pb.RebuiltRange{planned}}, 0); !kv.HasCode(err, pb.Code_CODE_CONDITION_FAILED) {
 		t.Errorf("error is %v: expected CODE_CONDITION_FAILED", err)
 	}
 }

@@ -48,6 +48,7 @@ type rangeView struct {
 	descriptor       *pb.RangeDescriptor
 	leadership       multiraft.Leadership
 	leadershipChange time.Time
+	termStartIndex   uint64        // While leadership.IsServing, the index of the first entry of its term.
 	resumed          chan struct{} // Not nil while requests are suspended, for a split or a bulk load. Closed afterwards.
 	resumeTime       time.Time     // When the last suspension ended.
 }

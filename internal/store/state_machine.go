@@ -171,6 +171,9 @@ func (r *replica) SetLeadership(leadership multiraft.Leadership) {
 		if leadership.LeaderNodeID != view.leadership.LeaderNodeID {
 			view.leadershipChange = time.Now()
 		}
+		if leadership.IsServing && view.leadership != leadership {
+			view.termStartIndex = r.appliedIndex
+		}
 		view.leadership = leadership
 	})
 	if wasLeading && !leadership.IsServing {

@@ -41,7 +41,7 @@ func (s *store) openEngine(fs vfs.FS) (ranges []*mvcc.Range, err error) {
 	// Staging a snapshot is bound by the CPU, and half of the processors stay free for requests.
 	s.stagingSlots = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 2)))
 	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
-		ClusterID: s.directory.GetIdentity().ClusterID, Metrics: s.metrics,
+		ClusterID: s.directory.GetIdentity().ClusterID, Metrics: s.metrics, GetFenceTS: s.epochs.fenceTS.Load,
 		Config: engine.Config{
 			FS: fs, Directory: s.directory.GetNodePath("engine"), Logger: s.logger, OnFailure: s.stop,
 			MemoryLimit: admission.GetMemoryShares(s.config.MemoryLimit).Engine, MaxOpenTableCount: s.config.MaxOpenTableCount,

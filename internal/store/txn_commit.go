@@ -25,12 +25,18 @@ func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, resp
 			return err
 		}
 	}
-	return s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
+	var fenced error
+	err := s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
 		commitTS := request.CommitTs
 		lock := view.columns.GetLock(request.Keys[0])
 		hasOwnLock := lock != nil && lock.StartTS == request.StartTs
 		response.Reset()
+		if fenced = nil; hasOwnLock && bytes.Equal(lock.Key, lock.PrimaryKey) {
+			fenced = s.checkFence(request.StartTs, request.Keys[0])
+		}
 		switch {
+		case fenced != nil: // The record makes the rejection final for a duplicate, whichever leader receives it.
+			return view.columns.EvaluateRollback(effects, request.Keys[:1], request.StartTs)
 		case hasOwnLock && request.IsExternal && !bytes.Equal(lock.Key, lock.PrimaryKey):
 			response.PrimaryKey = bytes.Clone(lock.PrimaryKey)
 			return nil
@@ -60,6 +66,12 @@ func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, resp
 		}
 		return err
 	})
+	if err == nil && fenced != nil {
+		rolledBack := kv.ConvertError(fenced)
+		rolledBack.Code, rolledBack.Timestamp = pb.Code_CODE_ROLLED_BACK, request.StartTs
+		return rolledBack
+	}
+	return err
 }
 
 // hasLock reports whether this store leads the range of the first of keys, and that key has a lock with startTS.

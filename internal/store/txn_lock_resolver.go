@@ -34,6 +34,7 @@ type statusQuery struct {
 type transactionID struct {
 	startTS    kv.Timestamp
 	primaryKey string
+	fenceTS    kv.Timestamp // A recovery may lose an outcome that was looked up before it.
 }
 
 // statusLookup is one request to a primary. status and err are set before done is closed.
@@ -82,7 +83,7 @@ func (l *statusLookup) isAnswerTo(query statusQuery) bool {
 
 // getStatus asks the primary of lock, or shares the answer of another caller.
 func (s *store) getStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStatusResponse, error) {
-	table, id := &s.statuses, transactionID{lock.StartTS, string(lock.PrimaryKey)}
+	table, id := &s.statuses, transactionID{lock.StartTS, string(lock.PrimaryKey), s.epochs.fenceTS.Load()}
 	query.rollbackIfAbsent = lock.GetRemainingTTL() < 0
 	table.mutex.Lock()
 	outcome, shared := table.outcomes[id], table.pending[id]

@@ -251,6 +251,9 @@ func (c *operationsCall) evaluatePrewrite(view *rangeView, effects *mvcc.Effects
 	if err := c.checkSafePoint(getOldestTimestamp(&c.prewrite)); err != nil {
 		return err
 	}
+	if c.checkFence(c.request.StartTs, keys[0]) != nil { // The client repeats the batch under a new id.
+		return errKeyContended
+	}
 	for index := range keys {
 		if index != c.queuedIndex && c.findForeignReservation(keys[index:index+1], c.request.ReservationOwner).key != nil {
 			return c.rejectKey(keys[index])

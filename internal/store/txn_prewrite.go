@@ -64,6 +64,9 @@ func (s *store) prewriteKeys(ctx context.Context, request *pb.PrewriteRequest, r
 			if tooOld := s.checkSafePoint(getOldestTimestamp(request)); tooOld != nil {
 				return tooOld
 			}
+			if fenced := s.checkFence(request.StartTs, keys[0]); fenced != nil {
+				return fenced
+			}
 			if lock != nil {
 				lockView, err = view, errLockFound
 			} else if err == nil && len(effects.Data) > headerSize {

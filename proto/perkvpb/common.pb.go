@@ -459,7 +459,11 @@ func (x *RestoreState) GetPhase() RestorePhase {
 type RecoveryWindow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CompleteTs    uint64                 `protobuf:"varint,1,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`
-	RebuildTs     uint64                 `protobuf:"varint,2,opt,name=rebuild_ts,json=rebuildTs,proto3" json:"rebuild_ts,omitempty"` // Issued after the lost stores were fenced, and before the rebuilt range served.
+	RebuildTs     uint64                 `protobuf:"varint,2,opt,name=rebuild_ts,json=rebuildTs,proto3" json:"rebuild_ts,omitempty"`             // Issued after the lost stores were fenced, and before the rebuilt range served.
+	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                                      // It is 0 before cluster version 3, as are the following fields.
+	LastCommitTs  uint64                 `protobuf:"varint,4,opt,name=last_commit_ts,json=lastCommitTs,proto3" json:"last_commit_ts,omitempty"`  // A transaction whose lock the source lacked commits after this timestamp.
+	UnconfirmedTs uint64                 `protobuf:"varint,5,opt,name=unconfirmed_ts,json=unconfirmedTs,proto3" json:"unconfirmed_ts,omitempty"` // The lowest commit timestamp in the entries above the source's commit index, or 0.
+	IsEmpty       bool                   `protobuf:"varint,6,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`                   // The span had no source.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +510,34 @@ func (x *RecoveryWindow) GetRebuildTs() uint64 {
 		return x.RebuildTs
 	}
 	return 0
+}
+
+func (x *RecoveryWindow) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RecoveryWindow) GetLastCommitTs() uint64 {
+	if x != nil {
+		return x.LastCommitTs
+	}
+	return 0
+}
+
+func (x *RecoveryWindow) GetUnconfirmedTs() uint64 {
+	if x != nil {
+		return x.UnconfirmedTs
+	}
+	return 0
+}
+
+func (x *RecoveryWindow) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
 }
 
 // RangeRoute is a descriptor with the most recent known leader.
@@ -1354,11 +1386,13 @@ func (x *ResumptionRecord) GetFinalLogs() *FinalLogs {
 
 // RecoveryEpochs count the recoveries from a lost majority. A process that knows them rejects the nodes that they have fenced.
 type RecoveryEpochs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreEpoch    uint32                 `protobuf:"varint,1,opt,name=store_epoch,json=storeEpoch,proto3" json:"store_epoch,omitempty"` // Raised by each recovery of ranges. Every store that is not fenced adopts it.
-	MetaEpoch     uint32                 `protobuf:"varint,2,opt,name=meta_epoch,json=metaEpoch,proto3" json:"meta_epoch,omitempty"`    // Raised by each recovery of meta. It is constant for the node id of a meta member.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	StoreEpoch           uint32                 `protobuf:"varint,1,opt,name=store_epoch,json=storeEpoch,proto3" json:"store_epoch,omitempty"`                                 // Raised by each recovery of ranges. Every store that is not fenced adopts it.
+	MetaEpoch            uint32                 `protobuf:"varint,2,opt,name=meta_epoch,json=metaEpoch,proto3" json:"meta_epoch,omitempty"`                                    // Raised by each recovery of meta. It is constant for the node id of a meta member.
+	FenceTs              uint64                 `protobuf:"varint,3,opt,name=fence_ts,json=fenceTs,proto3" json:"fence_ts,omitempty"`                                          // No transaction commits that started at or before it. Each recovery of ranges raises it before it rebuilds.
+	FirstUnreportedEpoch uint32                 `protobuf:"varint,4,opt,name=first_unreported_epoch,json=firstUnreportedEpoch,proto3" json:"first_unreported_epoch,omitempty"` // As in RecoveryBounds, or 0 if every recovery has finished. Only meta sets it.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecoveryEpochs) Reset() {
@@ -1401,6 +1435,20 @@ func (x *RecoveryEpochs) GetStoreEpoch() uint32 {
 func (x *RecoveryEpochs) GetMetaEpoch() uint32 {
 	if x != nil {
 		return x.MetaEpoch
+	}
+	return 0
+}
+
+func (x *RecoveryEpochs) GetFenceTs() uint64 {
+	if x != nil {
+		return x.FenceTs
+	}
+	return 0
+}
+
+func (x *RecoveryEpochs) GetFirstUnreportedEpoch() uint32 {
+	if x != nil {
+		return x.FirstUnreportedEpoch
 	}
 	return 0
 }
@@ -1473,6 +1521,7 @@ type RangeRecovery struct {
 	PlanDigest       uint64                 `protobuf:"fixed64,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
 	FirstRangeId     uint64                 `protobuf:"varint,3,opt,name=first_range_id,json=firstRangeId,proto3" json:"first_range_id,omitempty"`          // The rebuilt ranges have consecutive ids, in key order.
 	UnreportedBounds *RecoveryBounds        `protobuf:"bytes,4,opt,name=unreported_bounds,json=unreportedBounds,proto3" json:"unreported_bounds,omitempty"` // Present until the recovery has finished. The next plan takes them over.
+	FenceTs          uint64                 `protobuf:"varint,5,opt,name=fence_ts,json=fenceTs,proto3" json:"fence_ts,omitempty"`                           // As in RecoveryEpochs.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1535,11 +1584,19 @@ func (x *RangeRecovery) GetUnreportedBounds() *RecoveryBounds {
 	return nil
 }
 
+func (x *RangeRecovery) GetFenceTs() uint64 {
+	if x != nil {
+		return x.FenceTs
+	}
+	return 0
+}
+
 // RecoveryBounds are the lowest timestamps of the spans that a recovery has rebuilt, as in ReplicaSummary.
 type RecoveryBounds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CompleteTs    uint64                 `protobuf:"varint,1,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`
 	LastCommitTs  uint64                 `protobuf:"varint,2,opt,name=last_commit_ts,json=lastCommitTs,proto3" json:"last_commit_ts,omitempty"`
+	FirstEpoch    uint32                 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"` // The lowest store epoch whose spans no report has listed. It is 0 before cluster version 3.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,6 +1645,13 @@ func (x *RecoveryBounds) GetLastCommitTs() uint64 {
 	return 0
 }
 
+func (x *RecoveryBounds) GetFirstEpoch() uint32 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
 var File_perkvpb_common_proto protoreflect.FileDescriptor
 
 const file_perkvpb_common_proto_rawDesc = "" +
@@ -1615,12 +1679,16 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\fRestoreState\x12\x1d\n" +
 	"\n" +
 	"restore_ts\x18\x01 \x01(\x04R\trestoreTs\x121\n" +
-	"\x05phase\x18\x02 \x01(\x0e2\x1b.perkv.cluster.RestorePhaseR\x05phase\"P\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x1b.perkv.cluster.RestorePhaseR\x05phase\"\xce\x01\n" +
 	"\x0eRecoveryWindow\x12\x1f\n" +
 	"\vcomplete_ts\x18\x01 \x01(\x04R\n" +
 	"completeTs\x12\x1d\n" +
 	"\n" +
-	"rebuild_ts\x18\x02 \x01(\x04R\trebuildTs\"\xae\x01\n" +
+	"rebuild_ts\x18\x02 \x01(\x04R\trebuildTs\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12$\n" +
+	"\x0elast_commit_ts\x18\x04 \x01(\x04R\flastCommitTs\x12%\n" +
+	"\x0eunconfirmed_ts\x18\x05 \x01(\x04R\runconfirmedTs\x12\x19\n" +
+	"\bis_empty\x18\x06 \x01(\bR\aisEmpty\"\xae\x01\n" +
 	"\n" +
 	"RangeRoute\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12$\n" +
@@ -1689,27 +1757,32 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\n" +
 	"vote_floor\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\tvoteFloor\x127\n" +
 	"\n" +
-	"final_logs\x18\x14 \x01(\v2\x18.perkv.cluster.FinalLogsR\tfinalLogs\"P\n" +
+	"final_logs\x18\x14 \x01(\v2\x18.perkv.cluster.FinalLogsR\tfinalLogs\"\xa1\x01\n" +
 	"\x0eRecoveryEpochs\x12\x1f\n" +
 	"\vstore_epoch\x18\x01 \x01(\rR\n" +
 	"storeEpoch\x12\x1d\n" +
 	"\n" +
-	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\"\x96\x01\n" +
+	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\x12\x19\n" +
+	"\bfence_ts\x18\x03 \x01(\x04R\afenceTs\x124\n" +
+	"\x16first_unreported_epoch\x18\x04 \x01(\rR\x14firstUnreportedEpoch\"\x96\x01\n" +
 	"\aLineage\x12'\n" +
 	"\x0fpromotion_epoch\x18\x01 \x01(\rR\x0epromotionEpoch\x120\n" +
 	"\x14replaced_cluster_ids\x18\x02 \x03(\x06R\x12replacedClusterIds\x120\n" +
-	"\x14successor_cluster_id\x18\x03 \x01(\x06R\x12successorClusterId\"\xc3\x01\n" +
+	"\x14successor_cluster_id\x18\x03 \x01(\x06R\x12successorClusterId\"\xde\x01\n" +
 	"\rRangeRecovery\x12\x1f\n" +
 	"\vstore_epoch\x18\x01 \x01(\rR\n" +
 	"storeEpoch\x12\x1f\n" +
 	"\vplan_digest\x18\x02 \x01(\x06R\n" +
 	"planDigest\x12$\n" +
 	"\x0efirst_range_id\x18\x03 \x01(\x04R\ffirstRangeId\x12J\n" +
-	"\x11unreported_bounds\x18\x04 \x01(\v2\x1d.perkv.cluster.RecoveryBoundsR\x10unreportedBounds\"W\n" +
+	"\x11unreported_bounds\x18\x04 \x01(\v2\x1d.perkv.cluster.RecoveryBoundsR\x10unreportedBounds\x12\x19\n" +
+	"\bfence_ts\x18\x05 \x01(\x04R\afenceTs\"x\n" +
 	"\x0eRecoveryBounds\x12\x1f\n" +
 	"\vcomplete_ts\x18\x01 \x01(\x04R\n" +
 	"completeTs\x12$\n" +
-	"\x0elast_commit_ts\x18\x02 \x01(\x04R\flastCommitTs*\x94\x01\n" +
+	"\x0elast_commit_ts\x18\x02 \x01(\x04R\flastCommitTs\x12\x1f\n" +
+	"\vfirst_epoch\x18\x03 \x01(\rR\n" +
+	"firstEpoch*\x94\x01\n" +
 	"\fRestorePhase\x12\x16\n" +
 	"\x12RESTORE_PHASE_NONE\x10\x00\x12\x19\n" +
 	"\x15RESTORE_PHASE_LOADING\x10\x01\x12\x19\n" +

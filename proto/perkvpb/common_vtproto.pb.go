@@ -137,6 +137,10 @@ func (m *RecoveryWindow) CloneVT() *RecoveryWindow {
 	r := new(RecoveryWindow)
 	r.CompleteTs = m.CompleteTs
 	r.RebuildTs = m.RebuildTs
+	r.Epoch = m.Epoch
+	r.LastCommitTs = m.LastCommitTs
+	r.UnconfirmedTs = m.UnconfirmedTs
+	r.IsEmpty = m.IsEmpty
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -451,6 +455,8 @@ func (m *RecoveryEpochs) CloneVT() *RecoveryEpochs {
 	r := new(RecoveryEpochs)
 	r.StoreEpoch = m.StoreEpoch
 	r.MetaEpoch = m.MetaEpoch
+	r.FenceTs = m.FenceTs
+	r.FirstUnreportedEpoch = m.FirstUnreportedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -494,6 +500,7 @@ func (m *RangeRecovery) CloneVT() *RangeRecovery {
 	r.PlanDigest = m.PlanDigest
 	r.FirstRangeId = m.FirstRangeId
 	r.UnreportedBounds = m.UnreportedBounds.CloneVT()
+	r.FenceTs = m.FenceTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -512,6 +519,7 @@ func (m *RecoveryBounds) CloneVT() *RecoveryBounds {
 	r := new(RecoveryBounds)
 	r.CompleteTs = m.CompleteTs
 	r.LastCommitTs = m.LastCommitTs
+	r.FirstEpoch = m.FirstEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -680,6 +688,18 @@ func (this *RecoveryWindow) EqualVT(that *RecoveryWindow) bool {
 		return false
 	}
 	if this.RebuildTs != that.RebuildTs {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.LastCommitTs != that.LastCommitTs {
+		return false
+	}
+	if this.UnconfirmedTs != that.UnconfirmedTs {
+		return false
+	}
+	if this.IsEmpty != that.IsEmpty {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1116,6 +1136,12 @@ func (this *RecoveryEpochs) EqualVT(that *RecoveryEpochs) bool {
 	if this.MetaEpoch != that.MetaEpoch {
 		return false
 	}
+	if this.FenceTs != that.FenceTs {
+		return false
+	}
+	if this.FirstUnreportedEpoch != that.FirstUnreportedEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1175,6 +1201,9 @@ func (this *RangeRecovery) EqualVT(that *RangeRecovery) bool {
 	if !this.UnreportedBounds.EqualVT(that.UnreportedBounds) {
 		return false
 	}
+	if this.FenceTs != that.FenceTs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1195,6 +1224,9 @@ func (this *RecoveryBounds) EqualVT(that *RecoveryBounds) bool {
 		return false
 	}
 	if this.LastCommitTs != that.LastCommitTs {
+		return false
+	}
+	if this.FirstEpoch != that.FirstEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1528,6 +1560,31 @@ func (m *RecoveryWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsEmpty {
+		i--
+		if m.IsEmpty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.UnconfirmedTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedTs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.LastCommitTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommitTs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.RebuildTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildTs))
@@ -2328,6 +2385,16 @@ func (m *RecoveryEpochs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstUnreportedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnreportedEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.FenceTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceTs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.MetaEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetaEpoch))
 		i--
@@ -2424,6 +2491,11 @@ func (m *RangeRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FenceTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceTs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.UnreportedBounds != nil {
 		size, err := m.UnreportedBounds.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2482,6 +2554,11 @@ func (m *RecoveryBounds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.LastCommitTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommitTs))
@@ -2615,6 +2692,18 @@ func (m *RecoveryWindow) SizeVT() (n int) {
 	}
 	if m.RebuildTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebuildTs))
+	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.LastCommitTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommitTs))
+	}
+	if m.UnconfirmedTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedTs))
+	}
+	if m.IsEmpty {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2931,6 +3020,12 @@ func (m *RecoveryEpochs) SizeVT() (n int) {
 	if m.MetaEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MetaEpoch))
 	}
+	if m.FenceTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceTs))
+	}
+	if m.FirstUnreportedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUnreportedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2973,6 +3068,9 @@ func (m *RangeRecovery) SizeVT() (n int) {
 		l = m.UnreportedBounds.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FenceTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2988,6 +3086,9 @@ func (m *RecoveryBounds) SizeVT() (n int) {
 	}
 	if m.LastCommitTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommitTs))
+	}
+	if m.FirstEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3856,6 +3957,83 @@ func (m *RecoveryWindow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommitTs", wireType)
+			}
+			m.LastCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedTs", wireType)
+			}
+			m.UnconfirmedTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEmpty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5800,6 +5978,44 @@ func (m *RecoveryEpochs) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTs", wireType)
+			}
+			m.FenceTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnreportedEpoch", wireType)
+			}
+			m.FirstUnreportedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnreportedEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6067,6 +6283,25 @@ func (m *RangeRecovery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTs", wireType)
+			}
+			m.FenceTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6152,6 +6387,25 @@ func (m *RecoveryBounds) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7035,6 +7289,83 @@ func (m *RecoveryWindow) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommitTs", wireType)
+			}
+			m.LastCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedTs", wireType)
+			}
+			m.UnconfirmedTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEmpty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8973,6 +9304,44 @@ func (m *RecoveryEpochs) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTs", wireType)
+			}
+			m.FenceTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnreportedEpoch", wireType)
+			}
+			m.FirstUnreportedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnreportedEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9240,6 +9609,25 @@ func (m *RangeRecovery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTs", wireType)
+			}
+			m.FenceTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9325,6 +9713,25 @@ func (m *RecoveryBounds) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -187,8 +187,9 @@ type RangeReport struct {
 	Term            uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	HighestCommitTs uint64                 `protobuf:"varint,140,opt,name=highest_commit_ts,json=highestCommitTs,proto3" json:"highest_commit_ts,omitempty"`
 	SizeBytes       uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Load            float64                `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`                                         // Keys read or written per second, with a written key weighted as several reads.
-	DiskSizeBytes   uint64                 `protobuf:"varint,5,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"` // The estimated disk space of a copy, or 0 if unknown. size_bytes is uncompressed.
+	Load            float64                `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`                                              // Keys read or written per second, with a written key weighted as several reads.
+	DiskSizeBytes   uint64                 `protobuf:"varint,5,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"`      // The estimated disk space of a copy, or 0 if unknown. size_bytes is uncompressed.
+	TermStartIndex  uint64                 `protobuf:"varint,258,opt,name=term_start_index,json=termStartIndex,proto3" json:"term_start_index,omitempty"` // Of the first entry of term, which is committed, or 0.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -261,6 +262,13 @@ func (x *RangeReport) GetLoad() float64 {
 func (x *RangeReport) GetDiskSizeBytes() uint64 {
 	if x != nil {
 		return x.DiskSizeBytes
+	}
+	return 0
+}
+
+func (x *RangeReport) GetTermStartIndex() uint64 {
+	if x != nil {
+		return x.TermStartIndex
 	}
 	return 0
 }
@@ -1099,7 +1107,7 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x06routes\x18\x01 \x03(\v2\x19.perkv.cluster.RangeRouteR\x06routes\"F\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
-	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\"\xdf\x01\n" +
+	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\"\x8a\x02\n" +
 	"\vRangeReport\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12+\n" +
@@ -1107,7 +1115,8 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12&\n" +
-	"\x0fdisk_size_bytes\x18\x05 \x01(\x04R\rdiskSizeBytes\"\xca\x06\n" +
+	"\x0fdisk_size_bytes\x18\x05 \x01(\x04R\rdiskSizeBytes\x12)\n" +
+	"\x10term_start_index\x18\x82\x02 \x01(\x04R\x0etermStartIndex\"\xca\x06\n" +
 	"\x0fStoreStatistics\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12\x1d\n" +

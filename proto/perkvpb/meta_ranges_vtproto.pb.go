@@ -101,6 +101,7 @@ func (m *RangeReport) CloneVT() *RangeReport {
 	r.SizeBytes = m.SizeBytes
 	r.Load = m.Load
 	r.DiskSizeBytes = m.DiskSizeBytes
+	r.TermStartIndex = m.TermStartIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -502,6 +503,9 @@ func (this *RangeReport) EqualVT(that *RangeReport) bool {
 		return false
 	}
 	if this.HighestCommitTs != that.HighestCommitTs {
+		return false
+	}
+	if this.TermStartIndex != that.TermStartIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1201,6 +1205,13 @@ func (m *RangeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermStartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermStartIndex))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HighestCommitTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestCommitTs))
@@ -2271,6 +2282,9 @@ func (m *RangeReport) SizeVT() (n int) {
 	if m.HighestCommitTs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestCommitTs))
 	}
+	if m.TermStartIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermStartIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3086,6 +3100,25 @@ func (m *RangeReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HighestCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 258:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermStartIndex", wireType)
+			}
+			m.TermStartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermStartIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6110,6 +6143,25 @@ func (m *RangeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HighestCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 258:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermStartIndex", wireType)
+			}
+			m.TermStartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermStartIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

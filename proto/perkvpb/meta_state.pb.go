@@ -2294,6 +2294,7 @@ type RecordRecoveryRequest struct {
 	Incident         *Incident              `protobuf:"bytes,5,opt,name=incident,proto3" json:"incident,omitempty"`
 	FirstRangeId     uint64                 `protobuf:"varint,6,opt,name=first_range_id,json=firstRangeId,proto3" json:"first_range_id,omitempty"`          // The leader sets it in the command.
 	UnreportedBounds *RecoveryBounds        `protobuf:"bytes,7,opt,name=unreported_bounds,json=unreportedBounds,proto3" json:"unreported_bounds,omitempty"` // Absent once the recovery has finished.
+	FenceTs          uint64                 `protobuf:"varint,8,opt,name=fence_ts,json=fenceTs,proto3" json:"fence_ts,omitempty"`                           // It raises RecoveryEpochs.fence_ts, unless the recovery has finished.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2375,6 +2376,13 @@ func (x *RecordRecoveryRequest) GetUnreportedBounds() *RecoveryBounds {
 		return x.UnreportedBounds
 	}
 	return nil
+}
+
+func (x *RecordRecoveryRequest) GetFenceTs() uint64 {
+	if x != nil {
+		return x.FenceTs
+	}
+	return 0
 }
 
 var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
@@ -2586,7 +2594,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
 	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis\x12\x1f\n" +
 	"\vwas_drained\x18\x03 \x01(\bR\n" +
-	"wasDrained\"\xc5\x02\n" +
+	"wasDrained\"\xe0\x02\n" +
 	"\x15RecordRecoveryRequest\x12\x1f\n" +
 	"\vstore_epoch\x18\x01 \x01(\rR\n" +
 	"storeEpoch\x12\x1f\n" +
@@ -2597,7 +2605,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"rangeCount\x123\n" +
 	"\bincident\x18\x05 \x01(\v2\x17.perkv.cluster.IncidentR\bincident\x12$\n" +
 	"\x0efirst_range_id\x18\x06 \x01(\x04R\ffirstRangeId\x12J\n" +
-	"\x11unreported_bounds\x18\a \x01(\v2\x1d.perkv.cluster.RecoveryBoundsR\x10unreportedBounds*l\n" +
+	"\x11unreported_bounds\x18\a \x01(\v2\x1d.perkv.cluster.RecoveryBoundsR\x10unreportedBounds\x12\x19\n" +
+	"\bfence_ts\x18\b \x01(\x04R\afenceTs*l\n" +
 	"\tNodePhase\x12\x15\n" +
 	"\x11NODE_PHASE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_PHASE_DRAINING\x10\x01\x12\x17\n" +

@@ -892,6 +892,7 @@ func (m *RecordRecoveryRequest) CloneVT() *RecordRecoveryRequest {
 	r.Incident = m.Incident.CloneVT()
 	r.FirstRangeId = m.FirstRangeId
 	r.UnreportedBounds = m.UnreportedBounds.CloneVT()
+	r.FenceTs = m.FenceTs
 	if rhs := m.LostNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2589,6 +2590,9 @@ func (this *RecordRecoveryRequest) EqualVT(that *RecordRecoveryRequest) bool {
 		return false
 	}
 	if !this.UnreportedBounds.EqualVT(that.UnreportedBounds) {
+		return false
+	}
+	if this.FenceTs != that.FenceTs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5032,6 +5036,11 @@ func (m *RecordRecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FenceTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceTs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.UnreportedBounds != nil {
 		size, err := m.UnreportedBounds.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6144,6 +6153,9 @@ func (m *RecordRecoveryRequest) SizeVT() (n int) {
 	if m.UnreportedBounds != nil {
 		l = m.UnreportedBounds.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FenceTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12100,6 +12112,25 @@ func (m *RecordRecoveryRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTs", wireType)
+			}
+			m.FenceTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18110,6 +18141,25 @@ func (m *RecordRecoveryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTs", wireType)
+			}
+			m.FenceTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

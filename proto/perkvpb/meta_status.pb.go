@@ -178,6 +178,7 @@ type RangeStatus struct {
 	Load          float64                `protobuf:"fixed64,3,opt,name=load,proto3" json:"load,omitempty"`
 	DiskSizeBytes uint64                 `protobuf:"varint,4,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"` // The estimated disk space of a copy.
 	IsAvailable   bool                   `protobuf:"varint,60,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
+	TermStarts    []*EntryId             `protobuf:"bytes,258,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"` // Committed entries of the last reported terms, ascending.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +246,13 @@ func (x *RangeStatus) GetIsAvailable() bool {
 		return x.IsAvailable
 	}
 	return false
+}
+
+func (x *RangeStatus) GetTermStarts() []*EntryId {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
 }
 
 type GetStatusResponse struct {
@@ -627,14 +635,16 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\tis_fenced\x18\xf5\x01 \x01(\bR\bisFenced\x12)\n" +
 	"\x10is_declared_lost\x18\xf6\x01 \x01(\bR\x0eisDeclaredLost\x12\x1e\n" +
 	"\n" +
-	"is_awaited\x18\xb6\x02 \x01(\bR\tisAwaited\"\xbc\x01\n" +
+	"is_awaited\x18\xb6\x02 \x01(\bR\tisAwaited\"\xf6\x01\n" +
 	"\vRangeStatus\x12/\n" +
 	"\x05route\x18\x01 \x01(\v2\x19.perkv.cluster.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12&\n" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
-	"\fis_available\x18< \x01(\bR\visAvailable\"\xa1\v\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\x128\n" +
+	"\vterm_starts\x18\x82\x02 \x03(\v2\x16.perkv.cluster.EntryIdR\n" +
+	"termStarts\"\xa1\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -698,41 +708,43 @@ var file_perkvpb_meta_status_proto_goTypes = []any{
 	(*NodeHealth)(nil),         // 6: perkv.cluster.NodeHealth
 	(*NodeVersion)(nil),        // 7: perkv.cluster.NodeVersion
 	(*RangeRoute)(nil),         // 8: perkv.cluster.RangeRoute
-	(*Hold)(nil),               // 9: perkv.cluster.Hold
-	(*Incident)(nil),           // 10: perkv.cluster.Incident
-	(*HotKey)(nil),             // 11: perkv.cluster.HotKey
-	(*ClusterSettings)(nil),    // 12: perkv.cluster.ClusterSettings
-	(*ClusterVersion)(nil),     // 13: perkv.cluster.ClusterVersion
-	(*RecoveryEpochs)(nil),     // 14: perkv.cluster.RecoveryEpochs
-	(*RangeRecovery)(nil),      // 15: perkv.cluster.RangeRecovery
-	(*BackupRecord)(nil),       // 16: perkv.cluster.BackupRecord
-	(*RestoreRecord)(nil),      // 17: perkv.cluster.RestoreRecord
-	(*Lineage)(nil),            // 18: perkv.cluster.Lineage
+	(*EntryId)(nil),            // 9: perkv.cluster.EntryId
+	(*Hold)(nil),               // 10: perkv.cluster.Hold
+	(*Incident)(nil),           // 11: perkv.cluster.Incident
+	(*HotKey)(nil),             // 12: perkv.cluster.HotKey
+	(*ClusterSettings)(nil),    // 13: perkv.cluster.ClusterSettings
+	(*ClusterVersion)(nil),     // 14: perkv.cluster.ClusterVersion
+	(*RecoveryEpochs)(nil),     // 15: perkv.cluster.RecoveryEpochs
+	(*RangeRecovery)(nil),      // 16: perkv.cluster.RangeRecovery
+	(*BackupRecord)(nil),       // 17: perkv.cluster.BackupRecord
+	(*RestoreRecord)(nil),      // 18: perkv.cluster.RestoreRecord
+	(*Lineage)(nil),            // 19: perkv.cluster.Lineage
 }
 var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	5,  // 0: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
 	6,  // 1: perkv.cluster.NodeStatus.health:type_name -> perkv.cluster.NodeHealth
 	7,  // 2: perkv.cluster.NodeStatus.version:type_name -> perkv.cluster.NodeVersion
 	8,  // 3: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
-	0,  // 4: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
-	0,  // 5: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
-	9,  // 6: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
-	10, // 7: perkv.cluster.GetStatusResponse.incidents:type_name -> perkv.cluster.Incident
-	1,  // 8: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
-	11, // 9: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
-	12, // 10: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	13, // 11: perkv.cluster.GetStatusResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	14, // 12: perkv.cluster.GetStatusResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	15, // 13: perkv.cluster.GetStatusResponse.range_recovery:type_name -> perkv.cluster.RangeRecovery
-	16, // 14: perkv.cluster.GetStatusResponse.backups:type_name -> perkv.cluster.BackupRecord
-	17, // 15: perkv.cluster.GetStatusResponse.restore:type_name -> perkv.cluster.RestoreRecord
-	18, // 16: perkv.cluster.GetStatusResponse.lineage:type_name -> perkv.cluster.Lineage
-	1,  // 17: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	9,  // 4: perkv.cluster.RangeStatus.term_starts:type_name -> perkv.cluster.EntryId
+	0,  // 5: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
+	0,  // 6: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
+	10, // 7: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
+	11, // 8: perkv.cluster.GetStatusResponse.incidents:type_name -> perkv.cluster.Incident
+	1,  // 9: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
+	12, // 10: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
+	13, // 11: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	14, // 12: perkv.cluster.GetStatusResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	15, // 13: perkv.cluster.GetStatusResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	16, // 14: perkv.cluster.GetStatusResponse.range_recovery:type_name -> perkv.cluster.RangeRecovery
+	17, // 15: perkv.cluster.GetStatusResponse.backups:type_name -> perkv.cluster.BackupRecord
+	18, // 16: perkv.cluster.GetStatusResponse.restore:type_name -> perkv.cluster.RestoreRecord
+	19, // 17: perkv.cluster.GetStatusResponse.lineage:type_name -> perkv.cluster.Lineage
+	1,  // 18: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_status_proto_init() }

@@ -62,6 +62,13 @@ func (m *RangeStatus) CloneVT() *RangeStatus {
 	r.Load = m.Load
 	r.DiskSizeBytes = m.DiskSizeBytes
 	r.IsAvailable = m.IsAvailable
+	if rhs := m.TermStarts; rhs != nil {
+		tmpContainer := make([]*EntryId, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TermStarts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -286,6 +293,23 @@ func (this *RangeStatus) EqualVT(that *RangeStatus) bool {
 	}
 	if this.IsAvailable != that.IsAvailable {
 		return false
+	}
+	if len(this.TermStarts) != len(that.TermStarts) {
+		return false
+	}
+	for i, vx := range this.TermStarts {
+		vy := that.TermStarts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &EntryId{}
+			}
+			if q == nil {
+				q = &EntryId{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -752,6 +776,20 @@ func (m *RangeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TermStarts) > 0 {
+		for iNdEx := len(m.TermStarts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TermStarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x10
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.IsAvailable {
 		i--
@@ -1254,6 +1292,12 @@ func (m *RangeStatus) SizeVT() (n int) {
 	}
 	if m.IsAvailable {
 		n += 3
+	}
+	if len(m.TermStarts) > 0 {
+		for _, e := range m.TermStarts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1976,6 +2020,40 @@ func (m *RangeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAvailable = bool(v != 0)
+		case 258:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermStarts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermStarts = append(m.TermStarts, &EntryId{})
+			if err := m.TermStarts[len(m.TermStarts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3570,6 +3648,40 @@ func (m *RangeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAvailable = bool(v != 0)
+		case 258:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermStarts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermStarts = append(m.TermStarts, &EntryId{})
+			if err := m.TermStarts[len(m.TermStarts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -404,6 +404,7 @@ type RebuiltRange struct {
 	Range         *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	SourceRangeId uint64                 `protobuf:"varint,2,opt,name=source_range_id,json=sourceRangeId,proto3" json:"source_range_id,omitempty"` // The local range that supplies the data, or 0 for an empty range.
 	SourceEntry   *EntryId               `protobuf:"bytes,3,opt,name=source_entry,json=sourceEntry,proto3" json:"source_entry,omitempty"`          // The log of that range must end at this entry.
+	ReplacedIndex uint64                 `protobuf:"varint,4,opt,name=replaced_index,json=replacedIndex,proto3" json:"replaced_index,omitempty"`   // If not 0, a later term has committed an entry at this index, so the log is void from there on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +460,13 @@ func (x *RebuiltRange) GetSourceEntry() *EntryId {
 	return nil
 }
 
+func (x *RebuiltRange) GetReplacedIndex() uint64 {
+	if x != nil {
+		return x.ReplacedIndex
+	}
+	return 0
+}
+
 // RebuildRangesRequest applies the whole logs of the retired ranges, moves their data to the rebuilt ones, and deletes the rest.
 // It is idempotent.
 type RebuildRangesRequest struct {
@@ -468,9 +476,10 @@ type RebuildRangesRequest struct {
 	RetiredRangeIds []uint64               `protobuf:"varint,3,rep,packed,name=retired_range_ids,json=retiredRangeIds,proto3" json:"retired_range_ids,omitempty"` // Ascending.
 	Ranges          []*RebuiltRange        `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`                                                    // In key order.
 	// Replica ids by range id. Each is retired too, unless a later replica of its range, which is live, has replaced it.
-	ExcludedReplicaIds map[uint64]uint64 `protobuf:"bytes,5,rep,name=excluded_replica_ids,json=excludedReplicaIds,proto3" json:"excluded_replica_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	ExcludedReplicaIds   map[uint64]uint64 `protobuf:"bytes,5,rep,name=excluded_replica_ids,json=excludedReplicaIds,proto3" json:"excluded_replica_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	FirstUnreportedEpoch uint32            `protobuf:"varint,6,opt,name=first_unreported_epoch,json=firstUnreportedEpoch,proto3" json:"first_unreported_epoch,omitempty"` // The rebuilt ranges inherit the recovery windows from this epoch on, whatever their age.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RebuildRangesRequest) Reset() {
@@ -538,6 +547,13 @@ func (x *RebuildRangesRequest) GetExcludedReplicaIds() map[uint64]uint64 {
 	return nil
 }
 
+func (x *RebuildRangesRequest) GetFirstUnreportedEpoch() uint32 {
+	if x != nil {
+		return x.FirstUnreportedEpoch
+	}
+	return 0
+}
+
 // ScanTransactionsRequest lists records of the transactions that started up to max_start_ts, from start_key to the end of its range.
 type ScanTransactionsRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -545,6 +561,7 @@ type ScanTransactionsRequest struct {
 	MinTs           uint64                 `protobuf:"varint,2,opt,name=min_ts,json=minTs,proto3" json:"min_ts,omitempty"` // Exclusive. It bounds the timestamps of commit records, and nothing else.
 	MaxStartTs      uint64                 `protobuf:"varint,3,opt,name=max_start_ts,json=maxStartTs,proto3" json:"max_start_ts,omitempty"`
 	StartTimestamps []uint64               `protobuf:"varint,4,rep,packed,name=start_timestamps,json=startTimestamps,proto3" json:"start_timestamps,omitempty"` // Ascending. If not empty, only these transactions are listed, and with their keys.
+	ResolvesLocks   bool                   `protobuf:"varint,5,opt,name=resolves_locks,json=resolvesLocks,proto3" json:"resolves_locks,omitempty"`              // It lists no record, but resolves every lock of the range whose transaction the fence has ended.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -607,12 +624,20 @@ func (x *ScanTransactionsRequest) GetStartTimestamps() []uint64 {
 	return nil
 }
 
+func (x *ScanTransactionsRequest) GetResolvesLocks() bool {
+	if x != nil {
+		return x.ResolvesLocks
+	}
+	return false
+}
+
 type TransactionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          TransactionRecordKind  `protobuf:"varint,1,opt,name=kind,proto3,enum=perkv.cluster.TransactionRecordKind" json:"kind,omitempty"`
 	StartTs       uint64                 `protobuf:"varint,2,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	CommitTs      uint64                 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	Key           []byte                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	IsAfterFence  bool                   `protobuf:"varint,5,opt,name=is_after_fence,json=isAfterFence,proto3" json:"is_after_fence,omitempty"` // The leader that wrote this rollback record had a fence_ts of at least start_ts.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,10 +700,18 @@ func (x *TransactionRecord) GetKey() []byte {
 	return nil
 }
 
+func (x *TransactionRecord) GetIsAfterFence() bool {
+	if x != nil {
+		return x.IsAfterFence
+	}
+	return false
+}
+
 type ScanTransactionsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*TransactionRecord   `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	ResumeKey     []byte                 `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"` // The next start_key, or empty at the end of the key space.
+	Range         *RangeDescriptor       `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +756,13 @@ func (x *ScanTransactionsResponse) GetRecords() []*TransactionRecord {
 func (x *ScanTransactionsResponse) GetResumeKey() []byte {
 	if x != nil {
 		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *ScanTransactionsResponse) GetRange() *RangeDescriptor {
+	if x != nil {
+		return x.Range
 	}
 	return nil
 }
@@ -1147,35 +1187,40 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\x0ewitness_record\x18\t \x01(\v2\x1b.perkv.cluster.LogPositionsR\rwitnessRecord\x129\n" +
 	"\breplicas\x18\n" +
 	" \x03(\v2\x1d.perkv.cluster.ReplicaSummaryR\breplicas\x12-\n" +
-	"\x04logs\x18\v \x03(\v2\x19.perkv.cluster.LogSummaryR\x04logs\"\xa7\x01\n" +
+	"\x04logs\x18\v \x03(\v2\x19.perkv.cluster.LogSummaryR\x04logs\"\xce\x01\n" +
 	"\fRebuiltRange\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12&\n" +
 	"\x0fsource_range_id\x18\x02 \x01(\x04R\rsourceRangeId\x129\n" +
-	"\fsource_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\vsourceEntry\"\xdc\x02\n" +
+	"\fsource_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\vsourceEntry\x12%\n" +
+	"\x0ereplaced_index\x18\x04 \x01(\x04R\rreplacedIndex\"\x92\x03\n" +
 	"\x14RebuildRangesRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12*\n" +
 	"\x11retired_range_ids\x18\x03 \x03(\x04R\x0fretiredRangeIds\x123\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x1b.perkv.cluster.RebuiltRangeR\x06ranges\x12m\n" +
-	"\x14excluded_replica_ids\x18\x05 \x03(\v2;.perkv.cluster.RebuildRangesRequest.ExcludedReplicaIdsEntryR\x12excludedReplicaIds\x1aE\n" +
+	"\x14excluded_replica_ids\x18\x05 \x03(\v2;.perkv.cluster.RebuildRangesRequest.ExcludedReplicaIdsEntryR\x12excludedReplicaIds\x124\n" +
+	"\x16first_unreported_epoch\x18\x06 \x01(\rR\x14firstUnreportedEpoch\x1aE\n" +
 	"\x17ExcludedReplicaIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9a\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\x01\n" +
 	"\x17ScanTransactionsRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x15\n" +
 	"\x06min_ts\x18\x02 \x01(\x04R\x05minTs\x12 \n" +
 	"\fmax_start_ts\x18\x03 \x01(\x04R\n" +
 	"maxStartTs\x12)\n" +
-	"\x10start_timestamps\x18\x04 \x03(\x04R\x0fstartTimestamps\"\x97\x01\n" +
+	"\x10start_timestamps\x18\x04 \x03(\x04R\x0fstartTimestamps\x12%\n" +
+	"\x0eresolves_locks\x18\x05 \x01(\bR\rresolvesLocks\"\xbd\x01\n" +
 	"\x11TransactionRecord\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.perkv.cluster.TransactionRecordKindR\x04kind\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"u\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12$\n" +
+	"\x0eis_after_fence\x18\x05 \x01(\bR\fisAfterFence\"\xab\x01\n" +
 	"\x18ScanTransactionsResponse\x12:\n" +
 	"\arecords\x18\x01 \x03(\v2 .perkv.cluster.TransactionRecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x02 \x01(\fR\tresumeKey\"\xcc\x05\n" +
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\x124\n" +
+	"\x05range\x18\x03 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\"\xcc\x05\n" +
 	"\vMetaSummary\x12,\n" +
 	"\x05entry\x18\x01 \x01(\v2\x16.perkv.cluster.EntryIdR\x05entry\x12!\n" +
 	"\foracle_bound\x18\x02 \x01(\x04R\voracleBound\x12,\n" +
@@ -1278,20 +1323,21 @@ var file_perkvpb_recovery_proto_depIdxs = []int32{
 	14, // 12: perkv.cluster.RebuildRangesRequest.excluded_replica_ids:type_name -> perkv.cluster.RebuildRangesRequest.ExcludedReplicaIdsEntry
 	0,  // 13: perkv.cluster.TransactionRecord.kind:type_name -> perkv.cluster.TransactionRecordKind
 	8,  // 14: perkv.cluster.ScanTransactionsResponse.records:type_name -> perkv.cluster.TransactionRecord
-	16, // 15: perkv.cluster.MetaSummary.entry:type_name -> perkv.cluster.EntryId
-	21, // 16: perkv.cluster.MetaSummary.witnesses:type_name -> perkv.cluster.WitnessSets
-	22, // 17: perkv.cluster.MetaSummary.settings:type_name -> perkv.cluster.ClusterSettings
-	18, // 18: perkv.cluster.MetaSummary.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	23, // 19: perkv.cluster.MetaSummary.lineage:type_name -> perkv.cluster.Lineage
-	17, // 20: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	19, // 21: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	24, // 22: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
-	24, // 23: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 15: perkv.cluster.ScanTransactionsResponse.range:type_name -> perkv.cluster.RangeDescriptor
+	16, // 16: perkv.cluster.MetaSummary.entry:type_name -> perkv.cluster.EntryId
+	21, // 17: perkv.cluster.MetaSummary.witnesses:type_name -> perkv.cluster.WitnessSets
+	22, // 18: perkv.cluster.MetaSummary.settings:type_name -> perkv.cluster.ClusterSettings
+	18, // 19: perkv.cluster.MetaSummary.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	23, // 20: perkv.cluster.MetaSummary.lineage:type_name -> perkv.cluster.Lineage
+	17, // 21: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	19, // 22: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	24, // 23: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
+	24, // 24: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_recovery_proto_init() }

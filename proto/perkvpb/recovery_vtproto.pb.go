@@ -131,6 +131,7 @@ func (m *RebuiltRange) CloneVT() *RebuiltRange {
 	r.Range = m.Range.CloneVT()
 	r.SourceRangeId = m.SourceRangeId
 	r.SourceEntry = m.SourceEntry.CloneVT()
+	r.ReplacedIndex = m.ReplacedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -149,6 +150,7 @@ func (m *RebuildRangesRequest) CloneVT() *RebuildRangesRequest {
 	r := new(RebuildRangesRequest)
 	r.NodeId = m.NodeId
 	r.Epoch = m.Epoch
+	r.FirstUnreportedEpoch = m.FirstUnreportedEpoch
 	if rhs := m.RetiredRangeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -186,6 +188,7 @@ func (m *ScanTransactionsRequest) CloneVT() *ScanTransactionsRequest {
 	r := new(ScanTransactionsRequest)
 	r.MinTs = m.MinTs
 	r.MaxStartTs = m.MaxStartTs
+	r.ResolvesLocks = m.ResolvesLocks
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -215,6 +218,7 @@ func (m *TransactionRecord) CloneVT() *TransactionRecord {
 	r.Kind = m.Kind
 	r.StartTs = m.StartTs
 	r.CommitTs = m.CommitTs
+	r.IsAfterFence = m.IsAfterFence
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -236,6 +240,7 @@ func (m *ScanTransactionsResponse) CloneVT() *ScanTransactionsResponse {
 		return (*ScanTransactionsResponse)(nil)
 	}
 	r := new(ScanTransactionsResponse)
+	r.Range = m.Range.CloneVT()
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*TransactionRecord, len(rhs))
 		for k, v := range rhs {
@@ -547,6 +552,9 @@ func (this *RebuiltRange) EqualVT(that *RebuiltRange) bool {
 	if !this.SourceEntry.EqualVT(that.SourceEntry) {
 		return false
 	}
+	if this.ReplacedIndex != that.ReplacedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -607,6 +615,9 @@ func (this *RebuildRangesRequest) EqualVT(that *RebuildRangesRequest) bool {
 			return false
 		}
 	}
+	if this.FirstUnreportedEpoch != that.FirstUnreportedEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -641,6 +652,9 @@ func (this *ScanTransactionsRequest) EqualVT(that *ScanTransactionsRequest) bool
 			return false
 		}
 	}
+	if this.ResolvesLocks != that.ResolvesLocks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -667,6 +681,9 @@ func (this *TransactionRecord) EqualVT(that *TransactionRecord) bool {
 		return false
 	}
 	if string(this.Key) != string(that.Key) {
+		return false
+	}
+	if this.IsAfterFence != that.IsAfterFence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -703,6 +720,9 @@ func (this *ScanTransactionsResponse) EqualVT(that *ScanTransactionsResponse) bo
 		}
 	}
 	if string(this.ResumeKey) != string(that.ResumeKey) {
+		return false
+	}
+	if !this.Range.EqualVT(that.Range) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1247,6 +1267,11 @@ func (m *RebuiltRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.SourceEntry != nil {
 		size, err := m.SourceEntry.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1304,6 +1329,11 @@ func (m *RebuildRangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstUnreportedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnreportedEpoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.ExcludedReplicaIds) > 0 {
 		for k := range m.ExcludedReplicaIds {
@@ -1395,6 +1425,16 @@ func (m *ScanTransactionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResolvesLocks {
+		i--
+		if m.ResolvesLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.StartTimestamps) > 0 {
 		var pksize2 int
 		for _, num := range m.StartTimestamps {
@@ -1465,6 +1505,16 @@ func (m *TransactionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAfterFence {
+		i--
+		if m.IsAfterFence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Key) > 0 {
 		i -= len(m.Key)
 		copy(dAtA[i:], m.Key)
@@ -1519,6 +1569,16 @@ func (m *ScanTransactionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Range != nil {
+		size, err := m.Range.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.ResumeKey) > 0 {
 		i -= len(m.ResumeKey)
@@ -2065,6 +2125,9 @@ func (m *RebuiltRange) SizeVT() (n int) {
 		l = m.SourceEntry.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReplacedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2102,6 +2165,9 @@ func (m *RebuildRangesRequest) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.FirstUnreportedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUnreportedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2129,6 +2195,9 @@ func (m *ScanTransactionsRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ResolvesLocks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2152,6 +2221,9 @@ func (m *TransactionRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsAfterFence {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2170,6 +2242,10 @@ func (m *ScanTransactionsResponse) SizeVT() (n int) {
 	}
 	l = len(m.ResumeKey)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Range != nil {
+		l = m.Range.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3272,6 +3348,25 @@ func (m *RebuiltRange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedIndex", wireType)
+			}
+			m.ReplacedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3570,6 +3665,25 @@ func (m *RebuildRangesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExcludedReplicaIds[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnreportedEpoch", wireType)
+			}
+			m.FirstUnreportedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnreportedEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3769,6 +3883,26 @@ func (m *ScanTransactionsRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamps", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvesLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResolvesLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3911,6 +4045,26 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 				m.Key = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAfterFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAfterFence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4028,6 +4182,42 @@ func (m *ScanTransactionsResponse) UnmarshalVT(dAtA []byte) error {
 			m.ResumeKey = append(m.ResumeKey[:0], dAtA[iNdEx:postIndex]...)
 			if m.ResumeKey == nil {
 				m.ResumeKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Range", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Range == nil {
+				m.Range = &RangeDescriptor{}
+			}
+			if err := m.Range.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -6105,6 +6295,25 @@ func (m *RebuiltRange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedIndex", wireType)
+			}
+			m.ReplacedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6403,6 +6612,25 @@ func (m *RebuildRangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExcludedReplicaIds[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnreportedEpoch", wireType)
+			}
+			m.FirstUnreportedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnreportedEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6599,6 +6827,26 @@ func (m *ScanTransactionsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamps", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvesLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResolvesLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6738,6 +6986,26 @@ func (m *TransactionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Key = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAfterFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAfterFence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6853,6 +7121,42 @@ func (m *ScanTransactionsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ResumeKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Range", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Range == nil {
+				m.Range = &RangeDescriptor{}
+			}
+			if err := m.Range.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -148,7 +148,7 @@ func (a *Audit) RunFencedPromotion(injectFaults func()) error {
 	if err != nil {
 		return err
 	}
-	return a.checkUniqueWrites(standby.frontEnds["native"].(nativeFrontEnd).database, writes, &recoveryReport{})
+	return a.checkUniqueWrites(standby.frontEnds["native"].(nativeFrontEnd).database, writes, &RecoveryReport{})
 }
 
 func (a *Audit) restoreRandomTime(ctx context.Context, backupPath, clusterPath string) error {

@@ -38,6 +38,8 @@ type injector struct {
 	beginOutage func(isOracle bool) (endOutage func()) // Optional: a second recorder of outages.
 	waitForLoad func(context.Context)                  // Optional: runs before two of three faults.
 
+	recoveryCounts map[string]int // By the kind of their incidents.
+
 	splitCount, moveCount, transferCount atomic.Int64
 }
 
@@ -72,6 +74,7 @@ var overlappingKinds = faultKinds[:2]
 func newInjector(c *cluster, seed uint64, kinds []faultKind) *injector {
 	i := &injector{
 		cluster: c, random: rand.New(rand.NewPCG(seed, 0)), database: c.newClient(), kinds: kinds, faultCounts: map[string]int{},
+		recoveryCounts: map[string]int{},
 	}
 	i.disks.hadOldDisk, i.disks.oldCounts = map[*node]bool{}, map[string]int{}
 	c.t.Cleanup(testcluster.StartDeclaringLostStores(c.session.Meta))

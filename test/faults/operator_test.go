@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -71,13 +72,18 @@ func (i *injector) declareWipedMembersLost(ctx context.Context) {
 	}
 }
 
-// checkIncidents fails on an incident that the faults cannot justify. Within the fault model no acknowledged entry is lost, but a
+// checkIncidents fails on an incident, acknowledged or not, that the faults cannot justify. Within the fault model no acknowledged entry is lost, but a
 // node cannot prove that if it continues without a peer whose disk was old or empty.
 func (i *injector) checkIncidents(status *admin.Status) {
+	recoveryCounts := maps.Clone(i.recoveryCounts)
 	for _, incident := range status.Incidents {
+		if recoveryCounts[incident.Kind] > 0 {
+			recoveryCounts[incident.Kind]--
+			continue
+		}
 		_, isLost := i.disks.lostNodeIDs.Load(findNodeID(lostPeerPattern, incident.Summary))
-		if !incident.IsAcknowledged && (incident.Kind != "peer_lost" || !isLost) {
-			i.t.Errorf("incident=%+v: expected only the kind peer_lost, for a node whose disk was old or empty", incident)
+		if incident.Kind != "peer_lost" || !isLost {
+			i.t.Errorf("incident=%+v: expected only one for each recovery, and the kind peer_lost, for a node whose disk was old or empty", incident)
 		}
 	}
 }

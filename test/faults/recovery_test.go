@@ -2,7 +2,6 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -61,7 +60,7 @@ func (i *injector) auditRangeRecovery(run *audit.Audit) {
 		startProcesses(lost)
 		return report
 	}))
-	i.acknowledgeIncidents()
+	i.acknowledgeRecovery("ranges_recovered")
 }
 
 // auditMetaRecovery destroys a majority of the meta members, or all of them.
@@ -82,7 +81,7 @@ func (i *injector) auditMetaRecovery(run *audit.Audit) {
 		})
 		return []byte("{}")
 	}))
-	i.acknowledgeIncidents()
+	i.acknowledgeRecovery("meta_recovered")
 }
 
 func (i *injector) auditFencedPromotion(run *audit.Audit) {
@@ -94,19 +93,21 @@ func (i *injector) auditFencedPromotion(run *audit.Audit) {
 	}))
 }
 
-// acknowledgeIncidents requires that the recovery has raised one.
-func (i *injector) acknowledgeIncidents() {
+// acknowledgeRecovery requires that the recovery has raised an incident of kind, and none that the faults cannot justify.
+func (i *injector) acknowledgeRecovery(kind string) {
 	var incidents []admin.Incident
 	i.waitUntilHealthy()
+	i.recoveryCounts[kind]++
 	i.waitUntil("the status lists the incident", func(ctx context.Context) error {
 		status, err := i.session.GetStatus(ctx)
 		if err != nil {
 			return err
 		}
-		incidents = slices.DeleteFunc(status.Incidents, func(incident admin.Incident) bool { return incident.IsAcknowledged })
-		if len(incidents) == 0 {
-			return errors.New("every incident is acknowledged")
+		incidents = slices.DeleteFunc(slices.Clone(status.Incidents), func(incident admin.Incident) bool { return incident.IsAcknowledged })
+		if !slices.ContainsFunc(incidents, func(incident admin.Incident) bool { return incident.Kind == kind }) {
+			return fmt.Errorf("no unacknowledged incident has kind=%s", kind)
 		}
+		i.checkIncidents(status)
 		return nil
 	})
 	for _, incident := range incidents {

@@ -366,7 +366,7 @@ func TestTransactionWhoseSecondaryIsLostIsReported(t *testing.T) {
 	})
 }
 
-func TestReportOmitsACommittedKeyThatStillHasItsLock(t *testing.T) {
+func TestReportListsACommittedKeyThatStillHadItsLock(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		survivor, lost := writeTwoRanges(s)
@@ -380,8 +380,8 @@ func TestReportOmitsACommittedKeyThatStillHasItsLock(t *testing.T) {
 		s.Network.SetFilter(nil)
 		report := s.RecoverRanges(lostIDs...)
 		if found := report.UnverifiedTransactions; len(found) != 1 || found[0].StartTS != transaction.StartTS ||
-			fmt.Sprint(found[0].CommittedKeys) != "[a]" {
-			s.T.Fatalf("audit is %+v: expected only start_ts=%d as unverified, committed on a", report.Audit, transaction.StartTS)
+			fmt.Sprint(found[0].CommittedKeys) != "[a y]" {
+			s.T.Fatalf("audit is %+v: expected only start_ts=%d as unverified, committed on a and y", report.Audit, transaction.StartTS)
 		}
 		s.RequireValueAt("y", s.GetTimestamp(), "partial")
 		s.RequireValueAt("z", s.GetTimestamp(), "before")

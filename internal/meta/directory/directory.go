@@ -80,6 +80,9 @@ func (d *Directory) AddReport(report *pb.RangeReport, leader kv.NodeID, now time
 		Descriptor: descriptor, Voters: ListNodes(descriptor.Membership.Voters), Leader: leader, Term: report.Term,
 		SizeBytes: report.SizeBytes, diskSizeBytes: report.DiskSizeBytes, Load: load, MembershipChangeTime: now,
 	}
+	if report.TermStartIndex != 0 {
+		entry.TermStarts = []*pb.EntryId{{Term: report.Term, Index: report.TermStartIndex}}
+	}
 	var overlapping []*Range
 	isStale := false
 	d.ascendFrom(descriptor.StartKey, func(other *Range) bool {

@@ -12,6 +12,9 @@ import (
 // loadInheritanceDuration is the time that a new leader needs to measure a range's load.
 const loadInheritanceDuration = 2 * time.Second
 
+// maxTermStartCount bounds Range.TermStarts.
+const maxTermStartCount = 8
+
 // Range is what the directory knows of one range. It is immutable.
 type Range struct {
 	Descriptor *pb.RangeDescriptor
@@ -20,6 +23,8 @@ type Range struct {
 	Term       uint64
 	SizeBytes  uint64
 	Load       float64
+	// TermStarts has the first entry of each of the last reported terms. They prove to a recovery which entries of an older log are void.
+	TermStarts []*pb.EntryId
 	// IsRemainder marks the part of a split range whose new descriptor is not reported yet. Descriptor is then the old
 	// one, with its bounds narrowed to that part.
 	IsRemainder          bool
@@ -74,6 +79,9 @@ func mergeRanges(previous, reported *Range, now time.Time) *Range {
 	if previous.Leader != 0 && previous.Leader != reported.Leader {
 		merged.inheritedLoad = previous.GetLoad(now)
 		merged.PreviousLeader, merged.LeaderChangeTime = previous.Leader, now
+	}
+	if reported.Term > previous.Term {
+		merged.TermStarts = slices.Concat(previous.TermStarts[max(len(previous.TermStarts)-maxTermStartCount+1, 0):], reported.TermStarts)
 	}
 	merged.Leader, merged.Term = reported.Leader, reported.Term
 	merged.SizeBytes, merged.diskSizeBytes, merged.Load = reported.SizeBytes, reported.diskSizeBytes, reported.Load

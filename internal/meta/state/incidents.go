@@ -5,6 +5,7 @@ import (
 
 	"github.com/perkv/perkv/internal/incident"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -26,7 +27,8 @@ func (s State) getLastIncidentID() uint64 {
 	return s.Incidents[len(s.Incidents)-1].Id
 }
 
-// recordIncident merges the state of report, and appends its incident. A full log drops its oldest acknowledged incident.
+// recordIncident merges the state of report, and appends its incident. A full log drops its oldest acknowledged incident, or
+// else only counts the least severe one.
 func (d Draft) recordIncident(report *pb.IncidentReport) {
 	if report.DiscardedState != nil {
 		d.mergeDiscardedState(report.DiscardedState)
@@ -39,6 +41,11 @@ func (d Draft) recordIncident(report *pb.IncidentReport) {
 	d.Incidents = slices.Clone(d.Incidents)
 	if len(d.Incidents) >= incident.MaxCount {
 		index := slices.IndexFunc(d.Incidents, (*pb.Incident).GetIsAcknowledged)
+		if index < 0 && d.IsActive(version.RecoveryFence) {
+			if index = incident.SelectDisplaced(d.Incidents, recorded); index >= 0 {
+				recorded = incident.CountOmitted(recorded, d.Incidents[index])
+			}
+		}
 		if index < 0 {
 			d.Incidents[len(d.Incidents)-1] = incident.CountOmitted(d.Incidents[len(d.Incidents)-1], recorded)
 			return

@@ -108,7 +108,7 @@ func (r Remains) RebuildState(metaEpoch uint32, minTimestamp kv.Timestamp) *Rebu
 	}
 	r.restoreGenesis(d, metaEpoch, settings)
 	if rebuild.FinalizesUpgrade = !d.IsActive(version.MajorityRecovery); rebuild.FinalizesUpgrade {
-		d.raiseClusterVersion(version.NewPair(version.Version2).Encode()) // The previous release would ignore the epochs.
+		d.raiseClusterVersion(version.NewPair(version.Latest).Encode()) // Version 1 would ignore the epochs.
 	}
 	d.OracleBound = max(d.OracleBound, minTimestamp)
 	if !rebuild.IsProven {
@@ -197,8 +197,16 @@ func (d Draft) mergeSummary(summary *pb.MetaSummary) {
 }
 
 func (d Draft) raiseStoreEpoch(epochs *pb.RecoveryEpochs) {
+	fenceTS := max(epochs.GetFenceTs(), d.RangeRecovery.GetFenceTs())
 	if epochs.GetStoreEpoch() > d.RangeRecovery.GetStoreEpoch() {
 		d.RangeRecovery = &pb.RangeRecovery{StoreEpoch: epochs.StoreEpoch}
+		if epochs.FirstUnreportedEpoch != 0 {
+			d.RangeRecovery.UnreportedBounds = &pb.RecoveryBounds{FirstEpoch: epochs.FirstUnreportedEpoch}
+		}
+	}
+	if fenceTS > d.RangeRecovery.GetFenceTs() {
+		d.RangeRecovery = d.RangeRecovery.CloneVT()
+		d.RangeRecovery.FenceTs = fenceTS
 	}
 }
 

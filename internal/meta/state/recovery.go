@@ -13,7 +13,11 @@ const maxSummarizedFenceCount = 64
 
 // GetEpochs returns nil before the first recovery.
 func (s State) GetEpochs() *pb.RecoveryEpochs {
-	epochs := &pb.RecoveryEpochs{StoreEpoch: s.GetRangeRecovery().GetStoreEpoch(), MetaEpoch: s.GetGenesis().GetMetaEpoch()}
+	last := s.GetRangeRecovery()
+	epochs := &pb.RecoveryEpochs{
+		StoreEpoch: last.GetStoreEpoch(), MetaEpoch: s.GetGenesis().GetMetaEpoch(), FenceTs: last.GetFenceTs(),
+		FirstUnreportedEpoch: last.GetUnreportedBounds().GetFirstEpoch(),
+	}
 	if epochs.StoreEpoch == 0 && epochs.MetaEpoch == 0 {
 		return nil
 	}
@@ -27,10 +31,12 @@ func (s State) IsRecoveryRecorded(request *pb.RecordRecoveryRequest) bool {
 
 func (d Draft) recordRecovery(request *pb.RecordRecoveryRequest) error {
 	if d.IsRecoveryRecorded(request) {
+		d.RangeRecovery = d.RangeRecovery.CloneVT()
 		if request.UnreportedBounds == nil {
-			d.RangeRecovery = d.RangeRecovery.CloneVT()
 			d.RangeRecovery.UnreportedBounds = nil
 			d.amendIncident(request.Incident)
+		} else if d.RangeRecovery.UnreportedBounds != nil {
+			d.RangeRecovery.FenceTs = max(d.RangeRecovery.FenceTs, request.FenceTs)
 		}
 		return nil
 	}
@@ -51,6 +57,7 @@ func (d Draft) recordRecovery(request *pb.RecordRecoveryRequest) error {
 	d.NextRangeId = max(d.NextRangeId, request.FirstRangeId+uint64(request.RangeCount))
 	d.RangeRecovery = &pb.RangeRecovery{
 		StoreEpoch: request.StoreEpoch, PlanDigest: request.PlanDigest, FirstRangeId: request.FirstRangeId, UnreportedBounds: request.UnreportedBounds,
+		FenceTs: d.RangeRecovery.GetFenceTs(),
 	}
 	d.IsFirstRangeReported = true // No store may create that range again.
 	d.recordIncident(&pb.IncidentReport{Incident: request.Incident})

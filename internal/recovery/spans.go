@@ -1,0 +1,74 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// This file derives the spans in doubt from the recovery windows of the ranges.
+
+// fillReport resolves the locks of the transactions that started up to fenceTS, and then sets the spans, the bound and the audit of report.
+func (r *Ranges) fillReport(ctx context.Context, plan *Plan, fenceTS kv.Timestamp, report *Report) error {
+	report.Ranges = slices.Clone(plan.Ranges)
+	var earlier []PlannedRange
+	if err := r.scanRanges(ctx, &pb.ScanTransactionsRequest{ResolvesLocks: true}, func(page *pb.ScanTransactionsResponse) {
+		window := mergeWindows(page.Range, plan.getFirstEpoch())
+		if window == nil {
+			return
+		}
+		var span *PlannedRange
+		if index := findOverlap(report.Ranges, page.Range); index >= 0 {
+			span = &report.Ranges[index]
+		} else {
+			earlier = append(earlier, PlannedRange{
+				StartKey: page.Range.StartKey, EndKey: page.Range.EndKey, SourceRangeID: page.Range.RangeId,
+				StoreID: kv.GetNodeID(page.Range.Membership.Voters[0]),
+			})
+			span = &earlier[len(earlier)-1]
+		}
+		span.CompleteTS, span.LastCommitTS, span.IsEmpty = window.CompleteTs, window.LastCommitTs, span.IsEmpty || window.IsEmpty
+	}); err != nil {
+		return err
+	}
+	report.Ranges = append(report.Ranges, earlier...)
+	bounds := Bounds{report.RecoveryTS, report.RecoveryTS}.includeRanges(report.Ranges)
+	search := &transactionSearch{Audit: &report.Audit, firstEpoch: plan.getFirstEpoch(), bounds: bounds}
+	if err := search.searchRanges(ctx, r, fenceTS); err != nil {
+		return err
+	}
+	report.CompleteTS, report.Ranges = bounds.CompleteTS, append(report.Ranges, search.listLiveSpans()...)
+	slices.SortStableFunc(report.Ranges, func(a, b PlannedRange) int { return bytes.Compare(a.StartKey, b.StartKey) })
+	return nil
+}
+
+// findOverlap returns the index of the first of the disjoint, ascending ranges that overlaps descriptor, or -1.
+func findOverlap(ranges []PlannedRange, descriptor *pb.RangeDescriptor) int {
+	index, _ := slices.BinarySearchFunc(ranges, descriptor.StartKey, func(planned PlannedRange, key []byte) int {
+		return compareFlags(kv.IsBeforeEnd(key, planned.EndKey), true)
+	})
+	if index == len(ranges) || !kv.HasOverlap(ranges[index].getDescriptor(), descriptor) {
+		return -1
+	}
+	return index
+}
+
+// mergeWindows returns the lowest bounds of the recoveries from firstEpoch on that have rebuilt the keys of descriptor, or nil if none has.
+func mergeWindows(descriptor *pb.RangeDescriptor, firstEpoch uint32) (merged *pb.RecoveryWindow) {
+	for _, window := range descriptor.RecoveryWindows {
+		// A window of the previous release has only complete_ts, and is at most as recent as the last rebuild.
+		if cmp.Or(window.Epoch, uint32(descriptor.Version>>epochVersionShift)) < firstEpoch {
+			continue
+		}
+		merged = cmp.Or(merged, &pb.RecoveryWindow{CompleteTs: math.MaxUint64, LastCommitTs: math.MaxUint64, UnconfirmedTs: math.MaxUint64})
+		merged.CompleteTs, merged.IsEmpty = min(merged.CompleteTs, window.CompleteTs), merged.IsEmpty || window.IsEmpty
+		merged.LastCommitTs = min(merged.LastCommitTs, max(window.LastCommitTs, window.CompleteTs))
+		merged.UnconfirmedTs = min(merged.UnconfirmedTs, cmp.Or(window.UnconfirmedTs, math.MaxUint64))
+	}
+	return merged
+}

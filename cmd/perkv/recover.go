@@ -168,7 +168,7 @@ func printRecoveryReport(writer io.Writer, report *recovery.Report) {
 	fmt.Fprintf(writer, "Unconfirmed:\t%d, which the recovery may have committed although they had failed: check them before any repair\n",
 		len(report.UnconfirmedTransactions))
 	if report.IsAuditTruncated {
-		fmt.Fprintln(writer, "The search has reached its limit, so the lists omit transactions.")
+		fmt.Fprintln(writer, "The search has reached its limit or the GC safe point, so the lists omit transactions.")
 	}
 	printTransactions(writer, "UNCONFIRMED", report.UnconfirmedTransactions)
 	printTransactions(writer, "INCOMPLETE", report.IncompleteTransactions)

@@ -95,6 +95,13 @@ func (b statusBuilder) addBackups(backups []*pb.BackupRecord, restore *pb.Restor
 	if successorID := b.Lineage.GetSuccessorClusterId(); successorID != 0 {
 		b.addProblem("`perkv promote` has replaced this cluster with cluster %016x, so it serves no application: point them at that cluster", successorID)
 	}
+	if count := b.current.UnreportedJobs.GetBackupCount(); count > 0 {
+		b.addProblem("%d continuous backups have not reported since `perkv recover meta`: run `perkv backup --follow` again, or end each with "+
+			"`perkv backup --unregister`", count)
+	}
+	if b.current.UnreportedJobs.GetHasRestore() {
+		b.addProblem("this cluster is a standby or an unfinished restore, which has not reported since `perkv recover meta`: run `perkv restore` again")
+	}
 	formatLag := func(lagMs uint64) time.Duration { return time.Duration(lagMs/1000) * time.Second }
 	for _, record := range backups {
 		if record.LagMs >= maxBackupLagMs {

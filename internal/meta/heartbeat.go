@@ -67,6 +67,9 @@ func (l *leader) receiveHeartbeat(
 	if witnessed, isKnown := l.witnesses.getWitnessedState(); isKnown {
 		l.addWitnessedState(witnessed, request, response)
 	}
+	if err := l.restoreReservedStores(ctx, request); err != nil {
+		return err
+	}
 	return l.checkStoreTimestamps(ctx, request)
 }
 

@@ -42,6 +42,29 @@ func (l *leader) recordRecovery(ctx context.Context, request *pb.RecordRecoveryR
 	return l.waitForWitnesses(ctx)
 }
 
+// restoreReservedStores makes meta list each store with a reserved id that a range of heartbeat includes, so that a repair, a recovery
+// and the operator account for it.
+func (l *leader) restoreReservedStores(ctx context.Context, heartbeat *pb.StoreHeartbeatRequest) error {
+	if l.getState().GetGenesis().GetMetaEpoch() == 0 {
+		return nil
+	}
+	descriptors := slices.Clone(heartbeat.LeaderlessRanges)
+	for _, report := range heartbeat.Ranges {
+		descriptors = append(descriptors, report.Range)
+	}
+	for _, descriptor := range descriptors {
+		for _, replicaID := range kv.ListReplicas(descriptor.Membership) {
+			if nodeID := kv.GetNodeID(replicaID); l.getState().GetNode(nodeID).GetIsReserved() {
+				command := &pb.MetaCommand_RestoreReservedStore{RestoreReservedStore: nodeID}
+				if err := l.proposeCommand(ctx, &pb.MetaCommand{Command: command}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // formatRecoveryCommand returns the command that plans a recovery from the loss of every store that is not up.
 func formatRecoveryCommand(isUp map[kv.NodeID]bool) string {
 	var nodeIDs []kv.NodeID

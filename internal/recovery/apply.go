@@ -25,12 +25,12 @@ type Report struct {
 	Epoch        uint32         `json:"epoch"`
 	LostStoreIDs []kv.NodeID    `json:"lost_store_ids"`
 	Ranges       []PlannedRange `json:"ranges"` // The spans in doubt, in key order.
-	// A snapshot at CompleteTS has every commit. It is 0 if a span is lost entirely.
+	// A snapshot at CompleteTS has every commit. It is 0 if a span is lost entirely, or if GC has passed that snapshot.
 	CompleteTS kv.Timestamp `json:"complete_ts,string"`
 	// A transaction that wrote to a span in doubt may be lost, or incomplete, if it committed after that span's CompleteTS and started
 	// before RecoveryTS.
 	RecoveryTS kv.Timestamp `json:"recovery_ts,string"`
-	Warnings   []string     `json:"warnings"` // Those of the plan.
+	Warnings   []string     `json:"warnings"` // Mostly those of the plan.
 	Audit
 }
 
@@ -58,7 +58,7 @@ func (r *Ranges) ApplyPlan(ctx context.Context, plan *Plan, onStep func(descript
 	if err := r.waitUntilServed(ctx); err != nil {
 		return nil, err
 	}
-	report := &Report{Epoch: plan.Epoch, LostStoreIDs: plan.LostStoreIDs, Warnings: plan.Warnings}
+	report := &Report{Epoch: plan.Epoch, LostStoreIDs: plan.LostStoreIDs}
 	if report.RecoveryTS, err = r.cluster.Meta.GetTimestamp(ctx); err != nil {
 		return nil, err
 	}
@@ -134,6 +134,8 @@ func summarizeRecovery(plan *Plan, report *Report) string {
 		len(plan.Ranges), plan.Epoch)}
 	if emptyCount := len(slices.DeleteFunc(slices.Clone(plan.Ranges), func(planned PlannedRange) bool { return !planned.IsEmpty })); emptyCount > 0 {
 		parts = append(parts, fmt.Sprintf("%d of them empty", emptyCount))
+	} else if report != nil && report.CompleteTS == 0 {
+		parts = append(parts, "which leave no complete snapshot")
 	} else if completeTS := plan.getBounds(math.MaxUint64).CompleteTS; len(plan.Ranges) > 0 {
 		if report != nil {
 			completeTS = report.CompleteTS
@@ -143,8 +145,12 @@ func summarizeRecovery(plan *Plan, report *Report) string {
 	if report == nil {
 		return strings.Join(append(parts, "but has not finished, so repeat it"), ", ")
 	}
-	return strings.Join(append(parts, fmt.Sprintf("with transactions in doubt up to the start timestamp %d, of which it found %d incomplete "+
-		"and could not verify %d", report.RecoveryTS, len(report.IncompleteTransactions), report.UnverifiedTransactionCount)), ", ")
+	parts = append(parts, fmt.Sprintf("with transactions in doubt up to the start timestamp %d, of which it found %d incomplete and could not "+
+		"verify %d", report.RecoveryTS, len(report.IncompleteTransactions), report.UnverifiedTransactionCount))
+	if report.IsAuditTruncated {
+		parts = append(parts, "but its search could not cover them all")
+	}
+	return strings.Join(parts, ", ")
 }
 
 // rebuildRanges ends the transactions in flight, and returns their highest start timestamp. That is 0 only for a recovery that the previous

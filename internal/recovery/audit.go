@@ -14,18 +14,20 @@ import (
 
 const (
 	// maxAuditedCount bounds the memory of an audit to about 200 MiB, and maxListedCount its second pass and its report.
-	maxAuditedCount = 8 << 20
-	maxListedCount  = 100_000
-	maxReportedKeys = 16 // Of one transaction.
+	maxAuditedCount   = 8 << 20
+	maxListedCount    = 100_000
+	maxCollectedCount = 1 << 20 // Further transactions, from below the GC safe point.
+	maxReportedKeys   = 16      // Of one transaction.
 )
 
 // Audit lists the transactions that have committed on some keys, and have or may have lost others. A transaction that is lost on every
 // key has left nothing to list.
 type Audit struct {
-	// AuditedAfterTS is the exclusive lower bound on the commit timestamps of the search. It is at least the GC safe point.
+	// AuditedAfterTS is the exclusive lower bound on the commit timestamps that the search has covered entirely. It is at least the GC
+	// safe point. Of the earlier transactions in doubt, it lists those as unverified that still have a commit record.
 	AuditedAfterTS          kv.Timestamp `json:"audited_after_ts,string"`
 	AuditedTransactionCount int          `json:"audited_transaction_count"` // The committed transactions that the search has checked.
-	IsAuditTruncated        bool         `json:"is_audit_truncated"`        // There were too many to check, or too many to list.
+	IsAuditTruncated        bool         `json:"is_audit_truncated"`        // There were too many to check or to list, or GC has deleted some.
 	// IncompleteTransactions have records that contradict each other.
 	IncompleteTransactions []Transaction `json:"incomplete_transactions"`
 	// UnverifiedTransactions committed after the last commit that a span in doubt has kept, so they may have lost keys there. No record
@@ -87,16 +89,16 @@ type transactionSearch struct {
 
 // searchRanges checks the transactions that committed after a span's CompleteTS and started up to fenceTS, none of which has a lock. Its
 // second pass collects the keys.
-func (s *transactionSearch) searchRanges(ctx context.Context, r *Ranges, fenceTS kv.Timestamp) error {
-	status, err := r.fetchStatus(ctx)
-	if err != nil {
-		return err
-	}
-	s.AuditedAfterTS, s.kindsByStartTS = max(s.bounds.CompleteTS, status.GcSafePoint), map[kv.Timestamp]recordKinds{}
+func (s *transactionSearch) searchRanges(ctx context.Context, r *Ranges, fenceTS, safePoint kv.Timestamp) error {
+	s.AuditedAfterTS, s.kindsByStartTS = max(s.bounds.CompleteTS, safePoint), map[kv.Timestamp]recordKinds{}
 	s.IncompleteTransactions, s.UnverifiedTransactions, s.UnconfirmedTransactions = []Transaction{}, []Transaction{}, []Transaction{}
-	request := &pb.ScanTransactionsRequest{MinTs: s.AuditedAfterTS, MaxStartTs: fenceTS}
+	request, collectedCount := &pb.ScanTransactionsRequest{MinTs: s.bounds.CompleteTS, MaxStartTs: fenceTS}, 0
 	if err := s.scanRecords(ctx, r, request, func(record *pb.TransactionRecord, kinds recordKinds) {
-		if s.kindsByStartTS[record.StartTs] == 0 && len(s.kindsByStartTS) == maxAuditedCount {
+		switch isCollected := record.CommitTs != 0 && record.CommitTs <= s.AuditedAfterTS; {
+		case s.kindsByStartTS[record.StartTs] != 0:
+		case isCollected && collectedCount < maxCollectedCount:
+			collectedCount++
+		case isCollected || len(s.kindsByStartTS)-collectedCount == maxAuditedCount:
 			s.IsAuditTruncated, s.hasOmittedLiveKeys = true, s.hasOmittedLiveKeys || kinds&(hasRebuiltRollback|hasFencedRollback) != 0
 			return
 		}
@@ -162,14 +164,9 @@ func (s *transactionSearch) listTransactions(ctx context.Context, r *Ranges, req
 	}); err != nil {
 		return err
 	}
-	status, err := r.fetchStatus(ctx)
-	if err != nil {
-		return err
-	}
-	s.AuditedAfterTS = max(s.AuditedAfterTS, status.GcSafePoint) // GC may have deleted a primary's record during the scans.
 	for _, startTS := range request.StartTimestamps {
 		transaction, kinds := transactions[startTS], s.kindsByStartTS[startTS]
-		if transaction.CommitTS <= s.AuditedAfterTS {
+		if transaction.CommitTS == 0 {
 			continue
 		}
 		slices.SortFunc(transaction.CommittedKeys, func(a, b Key) int { return bytes.Compare(a, b) })
@@ -232,7 +229,9 @@ func (s *transactionSearch) classifyRecord(record *pb.TransactionRecord, window 
 	case kinds == hasCommit && window != nil && record.CommitTs >= window.UnconfirmedTs:
 		kinds |= hasUnconfirmedCommit
 	}
-	if record.CommitTs > s.bounds.LastCommitTS {
+	if record.CommitTs != 0 && record.CommitTs <= s.AuditedAfterTS { // GC may have deleted the record of its primary.
+		kinds |= hasCommit | hasLateCommit
+	} else if record.CommitTs > s.bounds.LastCommitTS {
 		kinds |= hasLateCommit
 	}
 	return kinds

@@ -178,6 +178,10 @@ func describeRebuild(survey *metaSurvey, rebuild *state.Rebuild, report *MetaRep
 	if rebuild.FinalizesUpgrade {
 		report.Losses = append(report.Losses, "the rollback of the upgrade, which the recovery finalizes")
 	}
+	if jobs := rebuild.UnreportedJobs; jobs.SizeVT() > 0 {
+		report.Losses = append(report.Losses, fmt.Sprintf("the progress of %d continuous backups and of any restore or standby, until they report again",
+			jobs.BackupCount))
+	}
 	switch source := rebuild.Source.GetState(); {
 	case source == nil:
 		report.Losses = append(report.Losses, fmt.Sprintf("every hold (meta had %d), the earlier incidents, and pending removals and "+

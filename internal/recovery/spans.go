@@ -13,6 +13,9 @@ import (
 
 // This file derives the spans in doubt from the recovery windows of the ranges.
 
+const collectedWindowWarning = "a span is only known to be complete up to a timestamp below the GC safe point, so no consistent snapshot is " +
+	"left except in a backup, and the report cannot list every partial transaction"
+
 // fillReport resolves the locks of the transactions that started up to fenceTS, and then sets the spans, the bound and the audit of report.
 func (r *Ranges) fillReport(ctx context.Context, plan *Plan, fenceTS kv.Timestamp, report *Report) error {
 	report.Ranges = slices.Clone(plan.Ranges)
@@ -39,12 +42,31 @@ func (r *Ranges) fillReport(ctx context.Context, plan *Plan, fenceTS kv.Timestam
 	report.Ranges = append(report.Ranges, earlier...)
 	bounds := Bounds{report.RecoveryTS, report.RecoveryTS}.includeRanges(report.Ranges)
 	search := &transactionSearch{Audit: &report.Audit, firstEpoch: plan.getFirstEpoch(), bounds: bounds}
-	if err := search.searchRanges(ctx, r, fenceTS); err != nil {
+	status, err := r.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := search.searchRanges(ctx, r, fenceTS, status.ReadSafePoint); err != nil {
+		return err
+	}
+	if status, err = r.fetchStatus(ctx); err != nil { // The safe point moves during the search if the limit on holds is reached.
 		return err
 	}
 	report.CompleteTS, report.Ranges = bounds.CompleteTS, append(report.Ranges, search.listLiveSpans()...)
+	// The plan's warning is void if the rebuild has raised the bound.
+	report.Warnings = slices.DeleteFunc(slices.Clone(plan.Warnings), func(warning string) bool { return warning == collectedWindowWarning })
+	if isWindowCollected(bounds.CompleteTS, status) {
+		report.CompleteTS, report.IsAuditTruncated, report.AuditedAfterTS = 0, true, max(report.AuditedAfterTS, status.ReadSafePoint)
+		report.Warnings = append(report.Warnings, collectedWindowWarning)
+	}
 	slices.SortStableFunc(report.Ranges, func(a, b PlannedRange) int { return bytes.Compare(a.StartKey, b.StartKey) })
 	return nil
+}
+
+// isWindowCollected reports whether the safe point has passed a commit that may follow completeTS. It advances while a range has its majority,
+// so a survivor may be older.
+func isWindowCollected(completeTS kv.Timestamp, status *pb.GetStatusResponse) bool {
+	return status.ReadSafePoint > max(completeTS, status.CreationTs)
 }
 
 // findOverlap returns the index of the first of the disjoint, ascending ranges that overlaps descriptor, or -1.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -115,7 +116,7 @@ func (r *Ranges) CreatePlan(ctx context.Context, lostIDs []kv.NodeID) (plan *Pla
 		if bounds := status.RangeRecovery.GetUnreportedBounds(); bounds != nil {
 			plan.Unfinished, plan.FirstUnreportedEpoch = &Bounds{bounds.CompleteTs, bounds.LastCommitTs}, bounds.FirstEpoch
 		}
-		return r.fillPlan(ctx, plan, stores)
+		return r.fillPlan(ctx, plan, stores, status)
 	})
 	if err != nil {
 		return nil, err
@@ -183,7 +184,7 @@ func (r *Ranges) inspectSurvivors(ctx context.Context, stores []*pb.NodeStatus, 
 	})
 }
 
-func (r *Ranges) fillPlan(ctx context.Context, plan *Plan, stores []*pb.InspectStoreResponse) (err error) {
+func (r *Ranges) fillPlan(ctx context.Context, plan *Plan, stores []*pb.InspectStoreResponse, status *pb.GetStatusResponse) (err error) {
 	var directory []*pb.RangeStatus
 	if err := r.visitDirectory(ctx, func(entry *pb.RangeStatus) error {
 		directory = append(directory, entry)
@@ -196,6 +197,9 @@ func (r *Ranges) fillPlan(ctx context.Context, plan *Plan, stores []*pb.InspectS
 		return err
 	}
 	plan.RetiredRangeIDs, plan.Warnings = surviving.listRetiredRanges(), listWarnings(plan, stores)
+	if isWindowCollected(plan.getBounds(math.MaxUint64).CompleteTS, status) {
+		plan.Warnings = append(plan.Warnings, collectedWindowWarning)
+	}
 	for _, entry := range directory {
 		descriptor := entry.Route.Range
 		index := findOverlap(plan.Ranges, descriptor)

@@ -90,8 +90,10 @@ type NodeRecord struct {
 	WasDrained        bool                   `protobuf:"varint,8,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"`    // RemoveNode was accepted, so the node's data directory must not join again.
 	WasReplaced       bool                   `protobuf:"varint,9,opt,name=was_replaced,json=wasReplaced,proto3" json:"was_replaced,omitempty"` // The node was replaced when it was removed. Data directory format 1 has neither flag.
 	IsFenced          bool                   `protobuf:"varint,245,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`        // A recovery has given up the store, which never registers again.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The id counts as removed, but a meta group that an unproven recovery has replaced may have issued it to a store.
+	IsReserved    bool `protobuf:"varint,246,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -190,6 +192,13 @@ func (x *NodeRecord) GetWasReplaced() bool {
 func (x *NodeRecord) GetIsFenced() bool {
 	if x != nil {
 		return x.IsFenced
+	}
+	return false
+}
+
+func (x *NodeRecord) GetIsReserved() bool {
+	if x != nil {
+		return x.IsReserved
 	}
 	return false
 }
@@ -668,6 +677,7 @@ type MetaState struct {
 	Padding                      []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                      // Only in the state file, where it reserves disk space.
 	ClusterVersion               *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Absent until the first finalization.
 	RangeRecovery                *RangeRecovery         `protobuf:"bytes,245,opt,name=range_recovery,json=rangeRecovery,proto3" json:"range_recovery,omitempty"`    // The last one.
+	UnreportedJobs               *BackupJobs            `protobuf:"bytes,258,opt,name=unreported_jobs,json=unreportedJobs,proto3" json:"unreported_jobs,omitempty"` // They have not reported since a recovery of meta lost their records.
 	Backups                      []*BackupRecord        `protobuf:"bytes,310,rep,name=backups,proto3" json:"backups,omitempty"`
 	Restore                      *RestoreRecord         `protobuf:"bytes,311,opt,name=restore,proto3" json:"restore,omitempty"`
 	Lineage                      *Lineage               `protobuf:"bytes,312,opt,name=lineage,proto3" json:"lineage,omitempty"`
@@ -939,6 +949,13 @@ func (x *MetaState) GetClusterVersion() *ClusterVersion {
 func (x *MetaState) GetRangeRecovery() *RangeRecovery {
 	if x != nil {
 		return x.RangeRecovery
+	}
+	return nil
+}
+
+func (x *MetaState) GetUnreportedJobs() *BackupJobs {
+	if x != nil {
+		return x.UnreportedJobs
 	}
 	return nil
 }
@@ -1425,6 +1442,7 @@ type MetaCommand struct {
 	//	*MetaCommand_SetWitnesses
 	//	*MetaCommand_RaiseClusterVersion
 	//	*MetaCommand_RecordRecovery
+	//	*MetaCommand_RestoreReservedStore
 	//	*MetaCommand_ReportBackup
 	//	*MetaCommand_ReportRestore
 	//	*MetaCommand_RecordLineage
@@ -1704,6 +1722,15 @@ func (x *MetaCommand) GetRecordRecovery() *RecordRecoveryRequest {
 	return nil
 }
 
+func (x *MetaCommand) GetRestoreReservedStore() uint32 {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_RestoreReservedStore); ok {
+			return x.RestoreReservedStore
+		}
+	}
+	return 0
+}
+
 func (x *MetaCommand) GetReportBackup() *ReportBackupRequest {
 	if x != nil {
 		if x, ok := x.Command.(*MetaCommand_ReportBackup); ok {
@@ -1839,6 +1866,10 @@ type MetaCommand_RecordRecovery struct {
 	RecordRecovery *RecordRecoveryRequest `protobuf:"bytes,245,opt,name=record_recovery,json=recordRecovery,proto3,oneof"`
 }
 
+type MetaCommand_RestoreReservedStore struct {
+	RestoreReservedStore uint32 `protobuf:"varint,258,opt,name=restore_reserved_store,json=restoreReservedStore,proto3,oneof"` // A range includes this reserved id, which becomes a replaced store.
+}
+
 type MetaCommand_ReportBackup struct {
 	ReportBackup *ReportBackupRequest `protobuf:"bytes,310,opt,name=report_backup,json=reportBackup,proto3,oneof"`
 }
@@ -1903,11 +1934,66 @@ func (*MetaCommand_RaiseClusterVersion) isMetaCommand_Command() {}
 
 func (*MetaCommand_RecordRecovery) isMetaCommand_Command() {}
 
+func (*MetaCommand_RestoreReservedStore) isMetaCommand_Command() {}
+
 func (*MetaCommand_ReportBackup) isMetaCommand_Command() {}
 
 func (*MetaCommand_ReportRestore) isMetaCommand_Command() {}
 
 func (*MetaCommand_RecordLineage) isMetaCommand_Command() {}
+
+// BackupJobs counts the processes that are expected to report to meta.
+type BackupJobs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BackupCount   uint32                 `protobuf:"varint,1,opt,name=backup_count,json=backupCount,proto3" json:"backup_count,omitempty"`
+	HasRestore    bool                   `protobuf:"varint,2,opt,name=has_restore,json=hasRestore,proto3" json:"has_restore,omitempty"` // The cluster is a standby, or its restore is unfinished.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupJobs) Reset() {
+	*x = BackupJobs{}
+	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupJobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupJobs) ProtoMessage() {}
+
+func (x *BackupJobs) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupJobs.ProtoReflect.Descriptor instead.
+func (*BackupJobs) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *BackupJobs) GetBackupCount() uint32 {
+	if x != nil {
+		return x.BackupCount
+	}
+	return 0
+}
+
+func (x *BackupJobs) GetHasRestore() bool {
+	if x != nil {
+		return x.HasRestore
+	}
+	return false
+}
 
 type ProbeMemberRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1925,7 +2011,7 @@ type ProbeMemberRequest struct {
 
 func (x *ProbeMemberRequest) Reset() {
 	*x = ProbeMemberRequest{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2023,7 @@ func (x *ProbeMemberRequest) String() string {
 func (*ProbeMemberRequest) ProtoMessage() {}
 
 func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2036,7 @@ func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberRequest.ProtoReflect.Descriptor instead.
 func (*ProbeMemberRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{17}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeMemberRequest) GetNodeId() uint32 {
@@ -2034,7 +2120,7 @@ type ProbeMemberResponse struct {
 
 func (x *ProbeMemberResponse) Reset() {
 	*x = ProbeMemberResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2132,7 @@ func (x *ProbeMemberResponse) String() string {
 func (*ProbeMemberResponse) ProtoMessage() {}
 
 func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2145,7 @@ func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberResponse.ProtoReflect.Descriptor instead.
 func (*ProbeMemberResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{18}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeMemberResponse) GetMember() *NodeRecord {
@@ -2234,7 +2320,7 @@ type JoinClusterResponse struct {
 
 func (x *JoinClusterResponse) Reset() {
 	*x = JoinClusterResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2332,7 @@ func (x *JoinClusterResponse) String() string {
 func (*JoinClusterResponse) ProtoMessage() {}
 
 func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2345,7 @@ func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterResponse.ProtoReflect.Descriptor instead.
 func (*JoinClusterResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{19}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinClusterResponse) GetNodeId() uint32 {
@@ -2301,7 +2387,7 @@ type RecordRecoveryRequest struct {
 
 func (x *RecordRecoveryRequest) Reset() {
 	*x = RecordRecoveryRequest{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2399,7 @@ func (x *RecordRecoveryRequest) String() string {
 func (*RecordRecoveryRequest) ProtoMessage() {}
 
 func (x *RecordRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2412,7 @@ func (x *RecordRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecordRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{20}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordRecoveryRequest) GetStoreEpoch() uint32 {
@@ -2389,7 +2475,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/backup.proto\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xd0\x02\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/backup.proto\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xf2\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -2402,7 +2488,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vwas_drained\x18\b \x01(\bR\n" +
 	"wasDrained\x12!\n" +
 	"\fwas_replaced\x18\t \x01(\bR\vwasReplaced\x12\x1c\n" +
-	"\tis_fenced\x18\xf5\x01 \x01(\bR\bisFenced\"\xe4\x01\n" +
+	"\tis_fenced\x18\xf5\x01 \x01(\bR\bisFenced\x12 \n" +
+	"\vis_reserved\x18\xf6\x01 \x01(\bR\n" +
+	"isReserved\"\xe4\x01\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12:\n" +
@@ -2433,7 +2521,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\x96\x0f\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xdb\x0f\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -2473,7 +2561,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0foutcome_samples\x18\x98\x01 \x03(\v2\x1e.perkv.cluster.TimestampSampleR\x0eoutcomeSamples\x12\x18\n" +
 	"\apadding\x18F \x01(\fR\apadding\x12F\n" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12D\n" +
-	"\x0erange_recovery\x18\xf5\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecovery\x126\n" +
+	"\x0erange_recovery\x18\xf5\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecovery\x12C\n" +
+	"\x0funreported_jobs\x18\x82\x02 \x01(\v2\x19.perkv.cluster.BackupJobsR\x0eunreportedJobs\x126\n" +
 	"\abackups\x18\xb6\x02 \x03(\v2\x1b.perkv.cluster.BackupRecordR\abackups\x127\n" +
 	"\arestore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordR\arestore\x121\n" +
 	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineageJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
@@ -2514,7 +2603,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\bincident\x18\x01 \x01(\v2\x17.perkv.cluster.IncidentR\bincident\x12J\n" +
 	"\x0fdiscarded_state\x18\x02 \x01(\v2!.perkv.cluster.DiscardedMetaStateR\x0ediscardedState\"I\n" +
 	"\x0eIncidentOutbox\x127\n" +
-	"\areports\x18\x01 \x03(\v2\x1d.perkv.cluster.IncidentReportR\areports\"\xfb\r\n" +
+	"\areports\x18\x01 \x03(\v2\x1d.perkv.cluster.IncidentReportR\areports\"\xb4\x0e\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -2546,11 +2635,17 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\abarrier\x18  \x01(\bH\x00R\abarrier\x12A\n" +
 	"\rset_witnesses\x18! \x01(\v2\x1a.perkv.cluster.WitnessSetsH\x00R\fsetWitnesses\x12S\n" +
 	"\x15raise_cluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionH\x00R\x13raiseClusterVersion\x12P\n" +
-	"\x0frecord_recovery\x18\xf5\x01 \x01(\v2$.perkv.cluster.RecordRecoveryRequestH\x00R\x0erecordRecovery\x12J\n" +
+	"\x0frecord_recovery\x18\xf5\x01 \x01(\v2$.perkv.cluster.RecordRecoveryRequestH\x00R\x0erecordRecovery\x127\n" +
+	"\x16restore_reserved_store\x18\x82\x02 \x01(\rH\x00R\x14restoreReservedStore\x12J\n" +
 	"\rreport_backup\x18\xb6\x02 \x01(\v2\".perkv.cluster.ReportBackupRequestH\x00R\freportBackup\x12F\n" +
 	"\x0ereport_restore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordH\x00R\rreportRestore\x12@\n" +
 	"\x0erecord_lineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageH\x00R\rrecordLineageB\t\n" +
-	"\acommand\"\x8f\x02\n" +
+	"\acommand\"P\n" +
+	"\n" +
+	"BackupJobs\x12!\n" +
+	"\fbackup_count\x18\x01 \x01(\rR\vbackupCount\x12\x1f\n" +
+	"\vhas_restore\x18\x02 \x01(\bR\n" +
+	"hasRestore\"\x8f\x02\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
 	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\x12\"\n" +
@@ -2626,7 +2721,7 @@ func file_perkvpb_meta_state_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_meta_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_perkvpb_meta_state_proto_goTypes = []any{
 	(NodePhase)(0),                      // 0: perkv.cluster.NodePhase
 	(*NodeRecord)(nil),                  // 1: perkv.cluster.NodeRecord
@@ -2646,109 +2741,111 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*IncidentReport)(nil),              // 15: perkv.cluster.IncidentReport
 	(*IncidentOutbox)(nil),              // 16: perkv.cluster.IncidentOutbox
 	(*MetaCommand)(nil),                 // 17: perkv.cluster.MetaCommand
-	(*ProbeMemberRequest)(nil),          // 18: perkv.cluster.ProbeMemberRequest
-	(*ProbeMemberResponse)(nil),         // 19: perkv.cluster.ProbeMemberResponse
-	(*JoinClusterResponse)(nil),         // 20: perkv.cluster.JoinClusterResponse
-	(*RecordRecoveryRequest)(nil),       // 21: perkv.cluster.RecordRecoveryRequest
-	nil,                                 // 22: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	(*ClusterSettings)(nil),             // 23: perkv.cluster.ClusterSettings
-	(*Membership)(nil),                  // 24: perkv.cluster.Membership
-	(*Incident)(nil),                    // 25: perkv.cluster.Incident
-	(*LogPosition)(nil),                 // 26: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),             // 27: perkv.cluster.RangeDescriptor
-	(*Administration)(nil),              // 28: perkv.cluster.Administration
-	(*FenceRecord)(nil),                 // 29: perkv.cluster.FenceRecord
-	(*ClusterVersion)(nil),              // 30: perkv.cluster.ClusterVersion
-	(*RangeRecovery)(nil),               // 31: perkv.cluster.RangeRecovery
-	(*BackupRecord)(nil),                // 32: perkv.cluster.BackupRecord
-	(*RestoreRecord)(nil),               // 33: perkv.cluster.RestoreRecord
-	(*Lineage)(nil),                     // 34: perkv.cluster.Lineage
-	(*NodeVersion)(nil),                 // 35: perkv.cluster.NodeVersion
-	(*Hold)(nil),                        // 36: perkv.cluster.Hold
-	(*AdministrationChange)(nil),        // 37: perkv.cluster.AdministrationChange
-	(*AcknowledgeIncidentsRequest)(nil), // 38: perkv.cluster.AcknowledgeIncidentsRequest
-	(*UpdateFencesRequest)(nil),         // 39: perkv.cluster.UpdateFencesRequest
-	(*ReportBackupRequest)(nil),         // 40: perkv.cluster.ReportBackupRequest
-	(*GetClusterResponse)(nil),          // 41: perkv.cluster.GetClusterResponse
-	(*HealthReport)(nil),                // 42: perkv.cluster.HealthReport
-	(*EntryId)(nil),                     // 43: perkv.cluster.EntryId
-	(*RecoveryBounds)(nil),              // 44: perkv.cluster.RecoveryBounds
+	(*BackupJobs)(nil),                  // 18: perkv.cluster.BackupJobs
+	(*ProbeMemberRequest)(nil),          // 19: perkv.cluster.ProbeMemberRequest
+	(*ProbeMemberResponse)(nil),         // 20: perkv.cluster.ProbeMemberResponse
+	(*JoinClusterResponse)(nil),         // 21: perkv.cluster.JoinClusterResponse
+	(*RecordRecoveryRequest)(nil),       // 22: perkv.cluster.RecordRecoveryRequest
+	nil,                                 // 23: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	(*ClusterSettings)(nil),             // 24: perkv.cluster.ClusterSettings
+	(*Membership)(nil),                  // 25: perkv.cluster.Membership
+	(*Incident)(nil),                    // 26: perkv.cluster.Incident
+	(*LogPosition)(nil),                 // 27: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),             // 28: perkv.cluster.RangeDescriptor
+	(*Administration)(nil),              // 29: perkv.cluster.Administration
+	(*FenceRecord)(nil),                 // 30: perkv.cluster.FenceRecord
+	(*ClusterVersion)(nil),              // 31: perkv.cluster.ClusterVersion
+	(*RangeRecovery)(nil),               // 32: perkv.cluster.RangeRecovery
+	(*BackupRecord)(nil),                // 33: perkv.cluster.BackupRecord
+	(*RestoreRecord)(nil),               // 34: perkv.cluster.RestoreRecord
+	(*Lineage)(nil),                     // 35: perkv.cluster.Lineage
+	(*NodeVersion)(nil),                 // 36: perkv.cluster.NodeVersion
+	(*Hold)(nil),                        // 37: perkv.cluster.Hold
+	(*AdministrationChange)(nil),        // 38: perkv.cluster.AdministrationChange
+	(*AcknowledgeIncidentsRequest)(nil), // 39: perkv.cluster.AcknowledgeIncidentsRequest
+	(*UpdateFencesRequest)(nil),         // 40: perkv.cluster.UpdateFencesRequest
+	(*ReportBackupRequest)(nil),         // 41: perkv.cluster.ReportBackupRequest
+	(*GetClusterResponse)(nil),          // 42: perkv.cluster.GetClusterResponse
+	(*HealthReport)(nil),                // 43: perkv.cluster.HealthReport
+	(*EntryId)(nil),                     // 44: perkv.cluster.EntryId
+	(*RecoveryBounds)(nil),              // 45: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
-	23, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
+	24, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
 	1,  // 2: perkv.cluster.Genesis.founders:type_name -> perkv.cluster.NodeRecord
 	3,  // 3: perkv.cluster.HoldChange.hold:type_name -> perkv.cluster.HoldRecord
 	7,  // 4: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
 	8,  // 5: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
-	24, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
+	25, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
 	2,  // 7: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
 	1,  // 8: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	25, // 9: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
-	26, // 10: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
+	26, // 9: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
+	27, // 10: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
 	6,  // 11: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
 	5,  // 12: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
 	3,  // 13: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
-	27, // 14: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
+	28, // 14: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
 	9,  // 15: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
-	28, // 16: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
+	29, // 16: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
 	4,  // 17: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
-	29, // 18: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	30, // 18: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
 	11, // 19: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
 	5,  // 20: perkv.cluster.MetaState.outcome_samples:type_name -> perkv.cluster.TimestampSample
-	30, // 21: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	31, // 22: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
-	32, // 23: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
-	33, // 24: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
-	34, // 25: perkv.cluster.MetaState.lineage:type_name -> perkv.cluster.Lineage
-	5,  // 26: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	26, // 27: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 28: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 29: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	35, // 30: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 31: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	36, // 32: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
-	30, // 33: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	22, // 34: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	25, // 35: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
-	14, // 36: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
-	15, // 37: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
-	12, // 38: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 39: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 40: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	27, // 41: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 42: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	37, // 43: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
-	1,  // 44: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 45: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	15, // 46: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
-	38, // 47: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
-	39, // 48: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 49: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	30, // 50: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	21, // 51: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
-	40, // 52: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
-	33, // 53: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
-	34, // 54: perkv.cluster.MetaCommand.record_lineage:type_name -> perkv.cluster.Lineage
-	35, // 55: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 56: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 57: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	41, // 58: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 59: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	26, // 60: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	42, // 61: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
-	10, // 62: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	43, // 63: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
-	43, // 64: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	35, // 65: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 66: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	25, // 67: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
-	44, // 68: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	31, // 21: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	32, // 22: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
+	18, // 23: perkv.cluster.MetaState.unreported_jobs:type_name -> perkv.cluster.BackupJobs
+	33, // 24: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
+	34, // 25: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
+	35, // 26: perkv.cluster.MetaState.lineage:type_name -> perkv.cluster.Lineage
+	5,  // 27: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	27, // 28: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 29: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 30: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	36, // 31: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 32: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	37, // 33: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
+	31, // 34: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	23, // 35: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	26, // 36: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
+	14, // 37: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
+	15, // 38: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
+	12, // 39: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 40: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 41: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	28, // 42: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 43: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	38, // 44: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 45: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 46: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	15, // 47: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
+	39, // 48: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
+	40, // 49: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 50: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	31, // 51: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	22, // 52: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
+	41, // 53: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
+	34, // 54: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
+	35, // 55: perkv.cluster.MetaCommand.record_lineage:type_name -> perkv.cluster.Lineage
+	36, // 56: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 57: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 58: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	42, // 59: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 60: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	27, // 61: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	43, // 62: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
+	10, // 63: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	44, // 64: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	44, // 65: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	36, // 66: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 67: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	26, // 68: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
+	45, // 69: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -2792,6 +2889,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_SetWitnesses)(nil),
 		(*MetaCommand_RaiseClusterVersion)(nil),
 		(*MetaCommand_RecordRecovery)(nil),
+		(*MetaCommand_RestoreReservedStore)(nil),
 		(*MetaCommand_ReportBackup)(nil),
 		(*MetaCommand_ReportRestore)(nil),
 		(*MetaCommand_RecordLineage)(nil),
@@ -2802,7 +2900,7 @@ func file_perkvpb_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_state_proto_rawDesc), len(file_perkvpb_meta_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.WasDrained = m.WasDrained
 	r.WasReplaced = m.WasReplaced
 	r.IsFenced = m.IsFenced
+	r.IsReserved = m.IsReserved
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -243,6 +244,7 @@ func (m *MetaState) CloneVT() *MetaState {
 	r.OutcomeGcSafePoint = m.OutcomeGcSafePoint
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
 	r.RangeRecovery = m.RangeRecovery.CloneVT()
+	r.UnreportedJobs = m.UnreportedJobs.CloneVT()
 	r.Restore = m.Restore.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
@@ -755,6 +757,15 @@ func (m *MetaCommand_RecordRecovery) CloneVT() isMetaCommand_Command {
 	return r
 }
 
+func (m *MetaCommand_RestoreReservedStore) CloneVT() isMetaCommand_Command {
+	if m == nil {
+		return (*MetaCommand_RestoreReservedStore)(nil)
+	}
+	r := new(MetaCommand_RestoreReservedStore)
+	r.RestoreReservedStore = m.RestoreReservedStore
+	return r
+}
+
 func (m *MetaCommand_ReportBackup) CloneVT() isMetaCommand_Command {
 	if m == nil {
 		return (*MetaCommand_ReportBackup)(nil)
@@ -780,6 +791,24 @@ func (m *MetaCommand_RecordLineage) CloneVT() isMetaCommand_Command {
 	r := new(MetaCommand_RecordLineage)
 	r.RecordLineage = m.RecordLineage.CloneVT()
 	return r
+}
+
+func (m *BackupJobs) CloneVT() *BackupJobs {
+	if m == nil {
+		return (*BackupJobs)(nil)
+	}
+	r := new(BackupJobs)
+	r.BackupCount = m.BackupCount
+	r.HasRestore = m.HasRestore
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BackupJobs) CloneMessageVT() proto.Message {
+	return m.CloneVT()
 }
 
 func (m *ProbeMemberRequest) CloneVT() *ProbeMemberRequest {
@@ -943,6 +972,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.IsFenced != that.IsFenced {
+		return false
+	}
+	if this.IsReserved != that.IsReserved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1423,6 +1455,9 @@ func (this *MetaState) EqualVT(that *MetaState) bool {
 		}
 	}
 	if !this.RangeRecovery.EqualVT(that.RangeRecovery) {
+		return false
+	}
+	if !this.UnreportedJobs.EqualVT(that.UnreportedJobs) {
 		return false
 	}
 	if len(this.Backups) != len(that.Backups) {
@@ -2305,6 +2340,23 @@ func (this *MetaCommand_RecordRecovery) EqualVT(thatIface isMetaCommand_Command)
 	return true
 }
 
+func (this *MetaCommand_RestoreReservedStore) EqualVT(thatIface isMetaCommand_Command) bool {
+	that, ok := thatIface.(*MetaCommand_RestoreReservedStore)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RestoreReservedStore != that.RestoreReservedStore {
+		return false
+	}
+	return true
+}
+
 func (this *MetaCommand_ReportBackup) EqualVT(thatIface isMetaCommand_Command) bool {
 	that, ok := thatIface.(*MetaCommand_ReportBackup)
 	if !ok {
@@ -2380,6 +2432,28 @@ func (this *MetaCommand_RecordLineage) EqualVT(thatIface isMetaCommand_Command) 
 	return true
 }
 
+func (this *BackupJobs) EqualVT(that *BackupJobs) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.BackupCount != that.BackupCount {
+		return false
+	}
+	if this.HasRestore != that.HasRestore {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *BackupJobs) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BackupJobs)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *ProbeMemberRequest) EqualVT(that *ProbeMemberRequest) bool {
 	if this == that {
 		return true
@@ -2634,6 +2708,18 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReserved {
+		i--
+		if m.IsReserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsFenced {
 		i--
@@ -3193,6 +3279,18 @@ func (m *MetaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.UnreportedJobs != nil {
+		size, err := m.UnreportedJobs.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.RangeRecovery != nil {
 		size, err := m.RangeRecovery.MarshalToSizedBufferVT(dAtA[:i])
@@ -4479,6 +4577,20 @@ func (m *MetaCommand_RecordRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_RestoreReservedStore) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_RestoreReservedStore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreReservedStore))
+	i--
+	dAtA[i] = 0x10
+	i--
+	dAtA[i] = 0x90
+	return len(dAtA) - i, nil
+}
 func (m *MetaCommand_ReportBackup) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4542,6 +4654,54 @@ func (m *MetaCommand_RecordLineage) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
+func (m *BackupJobs) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *BackupJobs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BackupJobs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRestore {
+		i--
+		if m.HasRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.BackupCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ProbeMemberRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5144,6 +5304,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.IsFenced {
 		n += 3
 	}
+	if m.IsReserved {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5445,6 +5608,10 @@ func (m *MetaState) SizeVT() (n int) {
 	}
 	if m.RangeRecovery != nil {
 		l = m.RangeRecovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnreportedJobs != nil {
+		l = m.UnreportedJobs.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Backups) > 0 {
@@ -5927,6 +6094,15 @@ func (m *MetaCommand_RecordRecovery) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *MetaCommand_RestoreReservedStore) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreReservedStore))
+	return n
+}
 func (m *MetaCommand_ReportBackup) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5963,6 +6139,22 @@ func (m *MetaCommand_RecordLineage) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *BackupJobs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BackupCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupCount))
+	}
+	if m.HasRestore {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ProbeMemberRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6414,6 +6606,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 246:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8355,6 +8567,42 @@ func (m *MetaState) UnmarshalVT(dAtA []byte) error {
 				m.RangeRecovery = &RangeRecovery{}
 			}
 			if err := m.RangeRecovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 258:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedJobs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnreportedJobs == nil {
+				m.UnreportedJobs = &BackupJobs{}
+			}
+			if err := m.UnreportedJobs.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10530,6 +10778,26 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				m.Command = &MetaCommand_RecordRecovery{RecordRecovery: v}
 			}
 			iNdEx = postIndex
+		case 258:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreReservedStore", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &MetaCommand_RestoreReservedStore{RestoreReservedStore: v}
 		case 310:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportBackup", wireType)
@@ -10653,6 +10921,96 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				m.Command = &MetaCommand_RecordLineage{RecordLineage: v}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BackupJobs) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BackupJobs: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BackupJobs: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupCount", wireType)
+			}
+			m.BackupCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12418,6 +12776,26 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 246:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14364,6 +14742,42 @@ func (m *MetaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.RangeRecovery = &RangeRecovery{}
 			}
 			if err := m.RangeRecovery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 258:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedJobs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnreportedJobs == nil {
+				m.UnreportedJobs = &BackupJobs{}
+			}
+			if err := m.UnreportedJobs.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -16547,6 +16961,26 @@ func (m *MetaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &MetaCommand_RecordRecovery{RecordRecovery: v}
 			}
 			iNdEx = postIndex
+		case 258:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreReservedStore", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &MetaCommand_RestoreReservedStore{RestoreReservedStore: v}
 		case 310:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportBackup", wireType)
@@ -16670,6 +17104,96 @@ func (m *MetaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &MetaCommand_RecordLineage{RecordLineage: v}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BackupJobs) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BackupJobs: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BackupJobs: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupCount", wireType)
+			}
+			m.BackupCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -769,25 +769,27 @@ func (x *ScanTransactionsResponse) GetRange() *RangeDescriptor {
 
 // MetaSummary holds the values of a witnessed MetaState that must not decrease. Each witness saves the latest.
 type MetaSummary struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Entry              *EntryId               `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	OracleBound        uint64                 `protobuf:"varint,2,opt,name=oracle_bound,json=oracleBound,proto3" json:"oracle_bound,omitempty"`
-	FirstOracleBound   uint64                 `protobuf:"varint,3,opt,name=first_oracle_bound,json=firstOracleBound,proto3" json:"first_oracle_bound,omitempty"`
-	NextRangeId        uint64                 `protobuf:"varint,4,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
-	NodeCount          uint32                 `protobuf:"varint,5,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	Witnesses          *WitnessSets           `protobuf:"bytes,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
-	ExcusedNodeIds     []uint32               `protobuf:"varint,7,rep,packed,name=excused_node_ids,json=excusedNodeIds,proto3" json:"excused_node_ids,omitempty"` // The witnesses that are lost or removed.
-	FencedNodeIds      []uint32               `protobuf:"varint,8,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`    // The highest ids of fenced stores.
-	Settings           *ClusterSettings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
-	ReadSafePoint      uint64                 `protobuf:"varint,10,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`
-	GcSafePoint        uint64                 `protobuf:"varint,11,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`
-	OutcomeSafePoint   uint64                 `protobuf:"varint,12,opt,name=outcome_safe_point,json=outcomeSafePoint,proto3" json:"outcome_safe_point,omitempty"`
-	OutcomeGcSafePoint uint64                 `protobuf:"varint,13,opt,name=outcome_gc_safe_point,json=outcomeGcSafePoint,proto3" json:"outcome_gc_safe_point,omitempty"`
-	Epochs             *RecoveryEpochs        `protobuf:"bytes,14,opt,name=epochs,proto3" json:"epochs,omitempty"`
-	HoldCount          uint32                 `protobuf:"varint,15,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
-	Lineage            *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Entry                *EntryId               `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	OracleBound          uint64                 `protobuf:"varint,2,opt,name=oracle_bound,json=oracleBound,proto3" json:"oracle_bound,omitempty"`
+	FirstOracleBound     uint64                 `protobuf:"varint,3,opt,name=first_oracle_bound,json=firstOracleBound,proto3" json:"first_oracle_bound,omitempty"`
+	NextRangeId          uint64                 `protobuf:"varint,4,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
+	NodeCount            uint32                 `protobuf:"varint,5,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	Witnesses            *WitnessSets           `protobuf:"bytes,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	ExcusedNodeIds       []uint32               `protobuf:"varint,7,rep,packed,name=excused_node_ids,json=excusedNodeIds,proto3" json:"excused_node_ids,omitempty"` // The witnesses that are lost or removed.
+	FencedNodeIds        []uint32               `protobuf:"varint,8,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`    // The highest ids of fenced stores.
+	Settings             *ClusterSettings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	ReadSafePoint        uint64                 `protobuf:"varint,10,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`
+	GcSafePoint          uint64                 `protobuf:"varint,11,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`
+	OutcomeSafePoint     uint64                 `protobuf:"varint,12,opt,name=outcome_safe_point,json=outcomeSafePoint,proto3" json:"outcome_safe_point,omitempty"`
+	OutcomeGcSafePoint   uint64                 `protobuf:"varint,13,opt,name=outcome_gc_safe_point,json=outcomeGcSafePoint,proto3" json:"outcome_gc_safe_point,omitempty"`
+	Epochs               *RecoveryEpochs        `protobuf:"bytes,14,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	HoldCount            uint32                 `protobuf:"varint,15,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
+	Lineage              *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	ReservedNodeIdBounds []uint32               `protobuf:"varint,17,rep,packed,name=reserved_node_id_bounds,json=reservedNodeIdBounds,proto3" json:"reserved_node_id_bounds,omitempty"` // The first and the last id of each long run of ids that were reserved.
+	BackupJobs           *BackupJobs            `protobuf:"bytes,18,opt,name=backup_jobs,json=backupJobs,proto3" json:"backup_jobs,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MetaSummary) Reset() {
@@ -928,6 +930,20 @@ func (x *MetaSummary) GetHoldCount() uint32 {
 func (x *MetaSummary) GetLineage() *Lineage {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *MetaSummary) GetReservedNodeIdBounds() []uint32 {
+	if x != nil {
+		return x.ReservedNodeIdBounds
+	}
+	return nil
+}
+
+func (x *MetaSummary) GetBackupJobs() *BackupJobs {
+	if x != nil {
+		return x.BackupJobs
 	}
 	return nil
 }
@@ -1220,7 +1236,7 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2 .perkv.cluster.TransactionRecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x02 \x01(\fR\tresumeKey\x124\n" +
-	"\x05range\x18\x03 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\"\xcc\x05\n" +
+	"\x05range\x18\x03 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\"\xbf\x06\n" +
 	"\vMetaSummary\x12,\n" +
 	"\x05entry\x18\x01 \x01(\v2\x16.perkv.cluster.EntryIdR\x05entry\x12!\n" +
 	"\foracle_bound\x18\x02 \x01(\x04R\voracleBound\x12,\n" +
@@ -1240,7 +1256,10 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\x06epochs\x18\x0e \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x0f \x01(\rR\tholdCount\x120\n" +
-	"\alineage\x18\x10 \x01(\v2\x16.perkv.cluster.LineageR\alineage\"q\n" +
+	"\alineage\x18\x10 \x01(\v2\x16.perkv.cluster.LineageR\alineage\x125\n" +
+	"\x17reserved_node_id_bounds\x18\x11 \x03(\rR\x14reservedNodeIdBounds\x12:\n" +
+	"\vbackup_jobs\x18\x12 \x01(\v2\x19.perkv.cluster.BackupJobsR\n" +
+	"backupJobs\"q\n" +
 	"\x10SealStoreRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -1305,7 +1324,8 @@ var file_perkvpb_recovery_proto_goTypes = []any{
 	(*WitnessSets)(nil),              // 21: perkv.cluster.WitnessSets
 	(*ClusterSettings)(nil),          // 22: perkv.cluster.ClusterSettings
 	(*Lineage)(nil),                  // 23: perkv.cluster.Lineage
-	(*MetaState)(nil),                // 24: perkv.cluster.MetaState
+	(*BackupJobs)(nil),               // 24: perkv.cluster.BackupJobs
+	(*MetaState)(nil),                // 25: perkv.cluster.MetaState
 }
 var file_perkvpb_recovery_proto_depIdxs = []int32{
 	15, // 0: perkv.cluster.ReplicaSummary.range:type_name -> perkv.cluster.RangeDescriptor
@@ -1329,15 +1349,16 @@ var file_perkvpb_recovery_proto_depIdxs = []int32{
 	22, // 18: perkv.cluster.MetaSummary.settings:type_name -> perkv.cluster.ClusterSettings
 	18, // 19: perkv.cluster.MetaSummary.epochs:type_name -> perkv.cluster.RecoveryEpochs
 	23, // 20: perkv.cluster.MetaSummary.lineage:type_name -> perkv.cluster.Lineage
-	17, // 21: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	19, // 22: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	24, // 23: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
-	24, // 24: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 21: perkv.cluster.MetaSummary.backup_jobs:type_name -> perkv.cluster.BackupJobs
+	17, // 22: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	19, // 23: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	25, // 24: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
+	25, // 25: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_recovery_proto_init() }

@@ -63,8 +63,7 @@ func TestTransactionFromBeforeARecoveryDoesNotCommit(t *testing.T) {
 		s.Network.SetFilter(nil)
 		startNodes(s, voters[1:]...)
 		s.Require(s.WaitUntilHealthy(s.Context))
-		destroyDisks(s, s.ListMetaMembers()...)
-		startNodes(s, s.ListMetaMembers()...)
+		loseMeta(s)
 		s.RecoverMeta()
 		s.RestartNodes(s.ListStores()...)
 		_, err = unlocked.PrewriteKeys("y")
@@ -140,8 +139,7 @@ func TestReportListsTheSpansOfAnUnfinishedRecovery(t *testing.T) {
 				interruptPlan(s, ranges, plan, "Waiting")
 				time.Sleep(2 * replicationDelay)
 				if s.SetValues("after the first rebuild", "b"); losesMeta {
-					destroyDisks(s, s.ListMetaMembers()...)
-					startNodes(s, s.ListMetaMembers()...)
+					loseMeta(s)
 					s.RecoverMeta()
 				}
 				report := s.RecoverRanges(destroyDisks(s, spares...)...)
@@ -172,6 +170,39 @@ func TestBoundsOfARestartedSurvivorCoverItsLog(t *testing.T) {
 			s.T.Fatalf("report=%+v: expected a complete_ts of at least %d, and at most the last transaction as unverified", report, expectedTS)
 		}
 		startNodes(s, lost...)
+	})
+}
+
+// The range of "a" keeps its majority while the survivor is down, so the safe point passes the survivor's last commit.
+func TestReportOfASurvivorBelowTheSafePointIsMarked(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	config := testcluster.Config{StoreCount: 5, Settings: &pb.ClusterSettings{GcRetentionMs: 3000}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		dropRaftMessages(s, func(_, _ string) bool { return false })
+		s.SetValues("before", "a", "z")
+		time.Sleep(replicationDelay)
+		voters := s.ListReplicaStores("a")
+		splitOffLiveRange(s, voters, scenario.ExcludeNodes(s.ListStores(), voters...))
+		voters[0].CutPower(0)
+		s.SetValues("partial", "b", "y")
+		partialTS := s.GetTimestamp()
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return status.GcSafePoint > partialTS })
+		ranges, lostIDs := s.OpenRangeRecovery(), destroyDisks(s, voters[1:]...)
+		startNodes(s, voters[0])
+		plan, err := ranges.CreatePlan(s.Context, lostIDs)
+		s.Require(err)
+		report, err := ranges.ApplyPlan(s.Context, plan, s.LogStep)
+		s.Require(err)
+		isPartial := func(transaction recovery.Transaction) bool { return fmt.Sprint(transaction.CommittedKeys) == "[y]" }
+		if len(plan.Warnings) != 1 || len(report.Warnings) != 1 || report.CompleteTS != 0 || !report.IsAuditTruncated ||
+			!slices.ContainsFunc(report.UnverifiedTransactions, isPartial) {
+			s.T.Fatalf("report=%+v: expected the plan's warning, no complete_ts, is_audit_truncated, and the transaction of y", report)
+		}
+		requireIncident(s, pb.IncidentKind_INCIDENT_KIND_RANGES_RECOVERED, "could not cover them all")
+		s.ExpectValues(scenario.Absent, "b")
+		s.Network.SetFilter(nil)
+		startNodes(s, voters[1:]...)
 	})
 }
 

@@ -32,12 +32,16 @@ func (d Draft) recordBackup(request *pb.ReportBackupRequest) error {
 			replaced = append(replaced, existing)
 		}
 	}
+	isUnreported := len(replaced) == 0 && d.UnreportedJobs.GetBackupCount() > 0
 	switch {
-	case request.IsRemoval && len(replaced) == 0:
+	case request.IsRemoval && len(replaced) == 0 && !isUnreported:
 		return kv.NewError(pb.Code_CODE_NOT_FOUND, "the cluster has no continuous backup to %s: `perkv status` lists the locations", record.Location)
 	case len(others) >= maxBackupCount:
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "the cluster has %d continuous backups, which is the limit: remove one with "+
 			"`perkv backup --unregister`", maxBackupCount)
+	}
+	if isUnreported {
+		d.UnreportedJobs = &pb.BackupJobs{BackupCount: d.UnreportedJobs.BackupCount - 1, HasRestore: d.UnreportedJobs.HasRestore}
 	}
 	previous := &pb.BackupRecord{ProgressUptimeMs: d.UptimeMs}
 	for _, existing := range replaced {
@@ -69,10 +73,37 @@ func (d Draft) recordRestore(report *pb.RestoreRecord) {
 	if cmp.Or(stateOrder, cmp.Compare(report.RunTs, previous.GetRunTs()), cmp.Compare(report.AppliedTs, previous.GetAppliedTs())) < 0 {
 		return
 	}
+	if d.UnreportedJobs.GetHasRestore() {
+		d.UnreportedJobs = &pb.BackupJobs{BackupCount: d.UnreportedJobs.BackupCount}
+	}
 	d.Restore = report.CloneVT()
 	d.Restore.Location = cmp.Or(report.Location, previous.GetLocation())
 	d.Restore.ReportUptimeMs, d.Restore.ProgressUptimeMs = d.UptimeMs, previous.GetProgressUptimeMs()
 	if stateOrder > 0 || report.AppliedTs > previous.GetAppliedTs() {
 		d.Restore.ProgressUptimeMs = d.UptimeMs
+	}
+}
+
+// countBackupJobs includes the unreported ones. It returns nil if there is none.
+func (s State) countBackupJobs() *pb.BackupJobs {
+	jobs := &pb.BackupJobs{
+		BackupCount: uint32(len(s.Backups)) + s.UnreportedJobs.GetBackupCount(), HasRestore: s.hasRunningRestore() || s.UnreportedJobs.GetHasRestore(),
+	}
+	if jobs.SizeVT() == 0 {
+		return nil
+	}
+	return jobs
+}
+
+func (s State) hasRunningRestore() bool {
+	phase := s.Restore.GetState().GetPhase()
+	return phase == pb.RestorePhase_RESTORE_PHASE_LOADING || phase == pb.RestorePhase_RESTORE_PHASE_STANDBY
+}
+
+// recordUnreportedJobs keeps those of expected, which may be nil, for which d has no record.
+func (d Draft) recordUnreportedJobs(expected *pb.BackupJobs) {
+	d.UnreportedJobs = &pb.BackupJobs{
+		BackupCount: expected.GetBackupCount() - min(expected.GetBackupCount(), uint32(len(d.Backups))),
+		HasRestore:  expected.GetHasRestore() && !d.hasRunningRestore(),
 	}
 }

@@ -36,7 +36,7 @@ type Rebuild struct {
 	// entry. Otherwise MissingWitnessIDs may have a later one.
 	IsProven          bool
 	MissingWitnessIDs []kv.NodeID
-	FinalizesUpgrade  bool // No node had version.MajorityRecovery active.
+	FinalizesUpgrade  bool // No node had the features active that this recovery needs.
 }
 
 // GetMetaEpoch returns the highest meta epoch that a node has seen.
@@ -87,7 +87,8 @@ func (r Remains) RebuildState(metaEpoch uint32, minTimestamp kv.Timestamp) *Rebu
 	}
 	d := Draft{State{cmp.Or(rebuild.Source.GetState().CloneVT(), &pb.MetaState{})}}
 	settings := d.GetSettings()
-	if kv.CompareEntries(summary.GetEntry(), getEntry(d.MetaState)) > 0 {
+	isSummaryNewer := kv.CompareEntries(summary.GetEntry(), getEntry(d.MetaState)) > 0
+	if isSummaryNewer {
 		// A lost store may have returned since, unless it is fenced. It may then have the only copy of a commit or of the last summary.
 		d.LostNodeIds = slices.DeleteFunc(d.LostNodeIds, func(nodeID kv.NodeID) bool { return !d.GetNode(nodeID).GetIsFenced() })
 	}
@@ -101,18 +102,24 @@ func (r Remains) RebuildState(metaEpoch uint32, minTimestamp kv.Timestamp) *Rebu
 		rebuild.MissingWitnessIDs = d.ListUnconfirmingWitnesses(nil, hasAnswered, hasAnswered)
 		rebuild.IsProven = isLatest && len(d.ListWitnesses()) > 0 && rebuild.MissingWitnessIDs == nil
 		// A member's later entries may be from a history that began on old disks, and that no store has witnessed.
-		if rebuild.IsProven || kv.CompareEntries(summary.Entry, getEntry(d.MetaState)) > 0 {
+		if rebuild.IsProven || isSummaryNewer {
 			settings = summary.Settings
 		}
 		d.mergeSummary(summary)
 	}
 	r.restoreGenesis(d, metaEpoch, settings)
-	if rebuild.FinalizesUpgrade = !d.IsActive(version.MajorityRecovery); rebuild.FinalizesUpgrade {
-		d.raiseClusterVersion(version.NewPair(version.Latest).Encode()) // Version 1 would ignore the epochs.
+	// Version 1 would ignore the epochs, and version 2 the reserved ids.
+	rebuild.FinalizesUpgrade = !d.IsActive(version.MajorityRecovery) || !rebuild.IsProven && !d.IsActive(version.ReservedNodeIDs)
+	if rebuild.FinalizesUpgrade {
+		d.raiseClusterVersion(version.NewPair(version.Latest).Encode())
+	}
+	if isSummaryNewer && d.IsActive(version.UnreportedBackups) {
+		d.recordUnreportedJobs(summary.BackupJobs)
 	}
 	d.OracleBound = max(d.OracleBound, minTimestamp)
 	if !rebuild.IsProven {
 		d.NextRangeId += unprovenRangeIDMargin
+		d.reserveNodeIDs()
 		committee := d.SelectCommittee(r.listUsableStores(d.State), func(kv.NodeID) bool { return true })
 		d.Witnesses = &pb.WitnessSets{NodeIds: committee.NodeIDs, Quorum: committee.Quorum}
 	}
@@ -141,11 +148,14 @@ func (r Remains) listUsableStores(rebuilt State) (nodeIDs []kv.NodeID) {
 func (r Remains) restoreNodes(d Draft, summary *pb.MetaSummary) {
 	getNode := func(nodeID kv.NodeID) *pb.NodeRecord {
 		for kv.NodeID(len(d.Nodes)) < nodeID {
-			d.Nodes = append(d.Nodes, &pb.NodeRecord{NodeId: kv.NodeID(len(d.Nodes) + 1), Phase: pb.NodePhase_NODE_PHASE_REPLACED})
+			d.Nodes = append(d.Nodes, newUnknownNode(kv.NodeID(len(d.Nodes)+1), summary))
 		}
 		return cmp.Or(d.GetNode(nodeID), &pb.NodeRecord{})
 	}
 	getNode(summary.GetNodeCount())
+	for _, store := range r.Stores {
+		d.restoreReservedStore(store.Store.NodeId)
+	}
 	for _, member := range r.Members {
 		for _, nodeID := range append(slices.Clip(member.FormerNodeIds), member.Member.GetNodeId()) {
 			node := getNode(nodeID)
@@ -175,7 +185,7 @@ func (r Remains) restoreNodes(d Draft, summary *pb.MetaSummary) {
 		hasAddress := func(store *pb.InspectStoreResponse) bool { return store.Store.Address == node.Address }
 		switch {
 		case node.IsMeta:
-			node.Phase = pb.NodePhase_NODE_PHASE_REMOVED
+			node.Phase, node.IsReserved = pb.NodePhase_NODE_PHASE_REMOVED, false
 		case node.Phase != pb.NodePhase_NODE_PHASE_REMOVED && r.findStore(node.NodeId) == nil:
 			if slices.ContainsFunc(r.Stores, hasAddress) {
 				node.Phase = pb.NodePhase_NODE_PHASE_REPLACED

@@ -54,6 +54,7 @@ func (d Draft) recordRecovery(request *pb.RecordRecoveryRequest) error {
 	for _, nodeID := range request.LostNodeIds {
 		d.fenceStore(nodeID)
 	}
+	d.endReservations()
 	d.NextRangeId = max(d.NextRangeId, request.FirstRangeId+uint64(request.RangeCount))
 	d.RangeRecovery = &pb.RangeRecovery{
 		StoreEpoch: request.StoreEpoch, PlanDigest: request.PlanDigest, FirstRangeId: request.FirstRangeId, UnreportedBounds: request.UnreportedBounds,
@@ -89,6 +90,7 @@ func (s State) Summarize() *pb.MetaSummary {
 		NextRangeId: s.NextRangeId, NodeCount: uint32(len(s.Nodes)), Witnesses: s.Witnesses, Settings: s.GetSettings(),
 		ReadSafePoint: s.ReadSafePoint, GcSafePoint: s.GcSafePoint, OutcomeSafePoint: s.OutcomeSafePoint,
 		OutcomeGcSafePoint: s.OutcomeGcSafePoint, Epochs: s.GetEpochs(), HoldCount: uint32(len(s.Holds)), Lineage: s.Lineage,
+		ReservedNodeIdBounds: s.listReservedBounds(), BackupJobs: s.countBackupJobs(),
 	}
 	activeIDs := s.ListWitnesses()
 	summary.ExcusedNodeIds = slices.DeleteFunc(slices.Concat(s.Witnesses.GetNodeIds(), s.Witnesses.GetNextNodeIds()),

@@ -67,8 +67,8 @@ func (s State) NewDraft(index, term uint64) Draft {
 		FenceRecords:     s.FenceRecords, LostNodeIds: s.LostNodeIds,
 		Witnesses:      s.Witnesses,
 		ClusterVersion: s.ClusterVersion,
-		RangeRecovery:  s.RangeRecovery,
-		Backups:        s.Backups, Restore: s.Restore, Lineage: s.Lineage,
+		RangeRecovery:  s.RangeRecovery, UnreportedJobs: s.UnreportedJobs,
+		Backups: s.Backups, Restore: s.Restore, Lineage: s.Lineage,
 	}}}
 }
 
@@ -93,7 +93,10 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 	case *pb.MetaCommand_RegisterNode:
 		return d.registerNode(command.RegisterNode)
 	case *pb.MetaCommand_ReinstateStore:
+		d.restoreReservedStore(command.ReinstateStore.GetNodeId())
 		return d.reinstateStore(command.ReinstateStore)
+	case *pb.MetaCommand_RestoreReservedStore:
+		d.restoreReservedStore(command.RestoreReservedStore)
 	case *pb.MetaCommand_ReinstateMember:
 		d.reinstateMember(command.ReinstateMember)
 	case *pb.MetaCommand_RequestRemoval:

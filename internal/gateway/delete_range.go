@@ -40,6 +40,9 @@ func (s *service) DeleteRange(ctx context.Context, request *pb.DeleteRangeReques
 		return nil, fmt.Errorf("%w: end_key has %d bytes and is_unbounded=%t: expected exactly one of the two",
 			client.ErrInvalidArgument, len(request.EndKey), request.IsUnbounded)
 	}
+	if len(request.StartKey) == 0 { // A caller that has omitted the field would delete every key below end_key.
+		return nil, fmt.Errorf("%w: start_key is empty: expected a key: the lowest is one zero byte, or \"AA==\" in JSON", client.ErrInvalidArgument)
+	}
 	database, err := s.getClient(ctx)
 	if err != nil {
 		return nil, err

@@ -68,8 +68,10 @@ func TestDeleteRangeResumesAfterHalfOfItsTimeout(t *testing.T) {
 		requireSuccess(t, err)
 		_, err = h.executeOperations(newSetOperation("b", "1"), newSetOperation("c", "1"))
 		requireSuccess(t, err)
-		_, err = h.DeleteRange(t.Context(), &pb.DeleteRangeRequest{})
-		requireReason(t, err, pb.Reason_REASON_INVALID_ARGUMENT)
+		for _, request := range []*pb.DeleteRangeRequest{{StartKey: []byte("a")}, {EndKey: []byte("c")}, {IsUnbounded: true}} {
+			_, err = h.DeleteRange(t.Context(), request)
+			requireReason(t, err, pb.Reason_REASON_INVALID_ARGUMENT)
+		}
 
 		h.cluster.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
 			if to == "gateway" && frame.Method == transport.MethodCommit {
@@ -77,7 +79,7 @@ func TestDeleteRangeResumesAfterHalfOfItsTimeout(t *testing.T) {
 			}
 			return simnet.Action{}
 		})
-		begun, err := h.DeleteRange(t.Context(), &pb.DeleteRangeRequest{EndKey: []byte("c")})
+		begun, err := h.DeleteRange(t.Context(), &pb.DeleteRangeRequest{StartKey: []byte{0}, EndKey: []byte("c")})
 		requireSuccess(t, err)
 		first, err := h.DeleteRange(t.Context(), &pb.DeleteRangeRequest{StartKey: begun.ResumeKey, EndKey: []byte("c")})
 		requireSuccess(t, err)

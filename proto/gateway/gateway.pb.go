@@ -2185,8 +2185,8 @@ func (*DeleteHoldResponse) Descriptor() ([]byte, []int) {
 
 type DeleteRangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"` // Exclusive. Required unless is_unbounded is set.
+	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"` // Required. The lowest key is one zero byte.
+	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`       // Exclusive. Required unless is_unbounded is set.
 	IsUnbounded   bool                   `protobuf:"varint,3,opt,name=is_unbounded,json=isUnbounded,proto3" json:"is_unbounded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

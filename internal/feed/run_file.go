@@ -3,6 +3,9 @@ package feed
 import (
 	"bufio"
 	"container/heap"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,11 +22,12 @@ const (
 )
 
 // runFile holds sorted runs of changes in a temporary file that has no name, so that no crash leaves it behind.
+// Each run is encrypted with its own key, which exists only in memory, so the disk retains no key or value.
 type runFile struct {
 	sizeLimit int64 // It becomes 0 after a failure.
 	file      *os.File
 	size      int64
-	runs      []*io.SectionReader
+	runs      []io.Reader
 }
 
 func (f *runFile) hasSpace(size int64) bool { return f.size+size <= f.sizeLimit }
@@ -48,7 +52,11 @@ func (f *runFile) writeRun(entries []sortEntry) error {
 			return err
 		}
 	}
-	writer, size := bufio.NewWriterSize(f.file, runBufferSize), 0
+	var key [32]byte
+	var initialCounter [aes.BlockSize]byte
+	_, _ = rand.Read(key[:])          // It never fails.
+	block, _ := aes.NewCipher(key[:]) // The size of key is valid.
+	writer, size := bufio.NewWriterSize(cipher.StreamWriter{S: cipher.NewCTR(block, initialCounter[:]), W: f.file}, runBufferSize), 0
 	var header [runHeaderSize]byte
 	for _, entry := range entries {
 		binary.LittleEndian.PutUint64(header[:], entry.commitTS)
@@ -60,7 +68,8 @@ func (f *runFile) writeRun(entries []sortEntry) error {
 	if err := writer.Flush(); err != nil {
 		return err
 	}
-	f.runs, f.size = append(f.runs, io.NewSectionReader(f.file, f.size, int64(size))), f.size+int64(size)
+	run := cipher.StreamReader{S: cipher.NewCTR(block, initialCounter[:]), R: io.NewSectionReader(f.file, f.size, int64(size))}
+	f.runs, f.size = append(f.runs, run), f.size+int64(size)
 	return nil
 }
 

@@ -127,7 +127,8 @@ type logChain struct {
 	endTS   kv.Timestamp // The start of the chain if it has no entry.
 	lastTS  kv.Timestamp // The end of the last listed object, or the recorded end. It exceeds endTS if a gap follows the chain.
 	// gapEndTS is the earliest start of a listed object after the gap, or 0.
-	gapEndTS kv.Timestamp
+	gapEndTS       kv.Timestamp
+	hasRecordedEnd bool // The end record, and not only a listing, bounds lastTS.
 }
 
 func (c *logChain) hasGap() bool { return c.lastTS > c.endTS }
@@ -142,6 +143,18 @@ func (c *logChain) addEntry(entry logEntry) {
 	}
 }
 
+// dropRedundantEntries keeps, from the newest entry backwards, the earliest one that reaches the start of its successor. A late
+// object of a replaced uploader is thereby unused, which matters if it has commits that a recovery has since given up.
+func (c *logChain) dropRedundantEntries(startTS kv.Timestamp) {
+	var kept []logEntry
+	for neededTS := c.endTS; neededTS > startTS; neededTS = kept[len(kept)-1].afterTS {
+		index, _ := slices.BinarySearchFunc(c.entries, neededTS, func(entry logEntry, ts kv.Timestamp) int { return cmp.Compare(entry.untilTS, ts) })
+		kept = append(kept, c.entries[index])
+	}
+	slices.Reverse(kept)
+	c.entries = kept
+}
+
 // listChain returns the chain from afterTS to untilTS, or to its end if that is earlier or untilTS is 0. With an untilTS of 0, a
 // chain without a gap is the whole log.
 func (c *catalog) listChain(ctx context.Context, afterTS, untilTS kv.Timestamp) (*logChain, error) {
@@ -153,6 +166,7 @@ func (c *catalog) listChain(ctx context.Context, afterTS, untilTS kv.Timestamp) 
 }
 
 func (c *catalog) completeChain(ctx context.Context, chain *logChain, untilTS kv.Timestamp) error {
+	defer chain.dropRedundantEntries(chain.endTS)
 	if err := c.extendChain(ctx, chain, untilTS); err != nil || !chain.hasGap() {
 		return err
 	}

@@ -41,7 +41,7 @@ func (c *catalog) listWholeChain(ctx context.Context, afterTS kv.Timestamp) (*lo
 	if err != nil {
 		return nil, err
 	}
-	chain := &logChain{endTS: afterTS, lastTS: max(afterTS, recordedTS)}
+	chain := &logChain{endTS: afterTS, lastTS: max(afterTS, recordedTS), hasRecordedEnd: recordedTS != 0}
 	if err := c.completeChain(ctx, chain, 0); err != nil || recordedTS != 0 {
 		return chain, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -42,6 +43,23 @@ func TestReplayRejectsAnObjectThatDoesNotContinueTheLastStep(t *testing.T) {
 	for afterTS, expected := range map[kv.Timestamp]error{4: ErrDamaged, 5: nil} {
 		if err := c.readSteps(t.Context(), []logEntry{entry}, afterTS, 9, minStepSize, func(*replayStep) error { return nil }); !errors.Is(err, expected) {
 			t.Errorf("the replay after %d has the error %v: expected %v", afterTS, err, expected)
+		}
+	}
+}
+
+// The object (10, 25] is that of a replaced uploader.
+func TestChainOmitsAnObjectThatTheOthersCover(t *testing.T) {
+	for _, expected := range [][]logEntry{{{0, 10}, {10, 30}}, {{0, 10}, {10, 20}, {20, 30}}} {
+		listed := append(slices.Clone(expected), logEntry{10, 25})
+		c := &catalog{Options: &Options{Store: faultstore.NewStore()}, descriptor: descriptor{ClusterID: "id"}}
+		c.startJob()
+		for _, entry := range listed {
+			if err := c.putObject(t.Context(), entry.formatName("id"), nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if chain, err := c.listChain(t.Context(), 5, 30); err != nil || !slices.Equal(chain.entries, expected) {
+			t.Errorf("chain=%+v error=%v: expected the entries %v", chain, err, expected)
 		}
 	}
 }

@@ -55,6 +55,8 @@ func (c *catalog) planRestore(ctx context.Context, targetTS kv.Timestamp, resume
 		return plan, c.newCoverageError(ctx, targetTS)
 	case targetTS == 0 && plan.chain.hasGap():
 		return plan, fmt.Errorf("%w: to give up the later commits, pass --at %d", c.newGapError(plan.chain), plan.chain.endTS)
+	case targetTS == 0 && c.isContinuous() && !plan.chain.hasRecordedEnd:
+		c.reportEvent("the backup has no %s, so only a listing shows that it ends at %s: check that time", endRecordName, FormatTimestamp(plan.chain.endTS))
 	}
 	plan.targetTS = cmp.Or(targetTS, plan.chain.endTS)
 	return plan, nil

@@ -48,7 +48,7 @@ func (j *restoreJob) buildTask() restoreTask {
 // operator changes it.
 func (j *restoreJob) resolveTask(current *marker) (restoreTask, error) {
 	requested := j.buildTask()
-	if current == nil || current.task.mode == "" || j.ChangesTarget {
+	if current == nil || current.task.mode == "" || j.ChangesTarget && current.stage != stageFinishing {
 		return requested, nil
 	}
 	recorded := current.task

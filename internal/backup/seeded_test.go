@@ -245,13 +245,12 @@ func (r *disasterRun) requireSnapshot(target *site, ts kv.Timestamp) {
 	r.requireSourceRows(target, ts)
 }
 
-// restoreAttempt is one run of a restore. At its report number reportCount, or at the next call of the store after that, it is
-// interrupted, or waits for overlapping.
+// restoreAttempt is one run of a restore. At the end of phase it waits for overlapping, or else schedules its interruption.
 type restoreAttempt struct {
 	targetTS      kv.Timestamp
 	changesTarget bool
-	reportCount   int64
-	delay         time.Duration // From that report to the interruption.
+	phase         string
+	delay         time.Duration // From the end of phase to the interruption. 0 selects the next read of the log.
 	overlapping   *restoreAttempt
 }
 
@@ -263,8 +262,9 @@ func (r *disasterRun) drawTime() kv.Timestamp {
 }
 
 func (r *disasterRun) drawAttempt(targetTS kv.Timestamp) *restoreAttempt {
+	phases := []string{backup.PhaseVerify, backup.PhaseVerifyLog, backup.PhaseRestore, backup.PhaseCompare, backup.PhaseReplay}
 	return &restoreAttempt{
-		targetTS: targetTS, changesTarget: r.random.IntN(4) == 0, reportCount: 1 + r.random.Int64N(12),
+		targetTS: targetTS, changesTarget: r.random.IntN(4) == 0, phase: phases[r.random.IntN(len(phases))],
 		delay: time.Duration(r.random.IntN(2)*r.random.IntN(30)) * time.Millisecond,
 	}
 }
@@ -275,13 +275,15 @@ func (r *disasterRun) runRestores() {
 	defer target.Close()
 	observer := &fixture{t: r.t, source: target, store: faultstore.NewStore(), options: r.options}
 	observing := observer.startBackup()
-	for attemptCount := 0; len(target.readMarker()) > 0 || target.getStatus().Restore == nil; attemptCount++ {
+	for isFirst := true; len(target.readMarker()) > 0 || target.getStatus().Restore == nil; isFirst = false {
 		attempt := r.drawAttempt(r.drawTime())
 		if _, marker, isMarked := strings.Cut(target.readMarker(), " target_ts="); isMarked && r.random.IntN(2) == 0 {
 			_, _ = fmt.Sscan(marker, &attempt.targetTS) // The operator follows the advice of a message.
-			attempt.reportCount += int64(attemptCount)
-		} else if r.random.IntN(2) == 0 {
-			attempt.overlapping, attempt.reportCount = r.drawAttempt(r.drawTime()), 1+r.random.Int64N(4)
+		} else if isFirst || r.random.IntN(2) == 0 {
+			attempt.overlapping = r.drawAttempt(r.drawTime())
+			if isFirst && r.random.IntN(3) > 0 { // The other run claims the cluster after this one has planned.
+				attempt.phase, attempt.overlapping.phase = backup.PhaseVerify, backup.PhaseCompare
+			}
 		}
 		r.runAttempt(target, attempt)
 		time.Sleep(time.Duration(r.random.IntN(1500)) * time.Millisecond)
@@ -315,22 +317,29 @@ func (s *site) readMarker() string {
 func (r *disasterRun) runAttempt(target *site, attempt *restoreAttempt) {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	defer cancel()
-	var reportCount atomic.Int64
+	var hasEndedPhase, cancelsAtLogRead atomic.Bool
 	var timers sync.WaitGroup
 	defer timers.Wait()
-	options := backup.Options{Store: r.wrapStore(r.store, func(faultstore.Call) error { return nil }), ChangesTarget: attempt.changesTarget, Concurrency: 1}
-	options.ReportProgress = func(backup.Progress) {
-		if reportCount.Add(1) != attempt.reportCount {
-			return
-		} else if attempt.overlapping != nil {
-			r.runAttempt(target, attempt.overlapping)
-			return
-		}
-		timers.Go(func() {
-			time.Sleep(attempt.delay)
+	store := r.wrapStore(r.store, func(call faultstore.Call) error {
+		if cancelsAtLogRead.Load() && strings.HasSuffix(call.Name, ".log") {
 			cancel()
-		})
-	}
+		}
+		return ctx.Err()
+	})
+	options := backup.Options{Store: store, ChangesTarget: attempt.changesTarget, Concurrency: 1, ReportProgress: func(progress backup.Progress) {
+		switch {
+		case progress.Phase != attempt.phase || progress.Fraction < 1 || hasEndedPhase.Swap(true):
+		case attempt.overlapping != nil:
+			r.runAttempt(target, attempt.overlapping)
+		case attempt.delay == 0:
+			cancelsAtLogRead.Store(true)
+		default:
+			timers.Go(func() {
+				time.Sleep(attempt.delay)
+				cancel()
+			})
+		}
+	}}
 	summary, err := r.restoreInto(ctx, target, attempt.targetTS, options)
 	newestTS := r.reportedTimes[len(r.reportedTimes)-1]
 	switch {

@@ -124,3 +124,15 @@ func TestBackupResumesAtItsRecordedEndDespiteAShortListing(t *testing.T) {
 		f.requireRestore(lastTS)
 	})
 }
+
+func TestBackupOfClusterVersion2IsContinuedWithoutAGap(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.createStoppedBackup()
+		for _, name := range append(listObjects(f.t, f.store, "base/", "created.json"), "end.json") {
+			requireSuccess(f.t, f.store.DeleteObject(f.t.Context(), name))
+		}
+		lastTS := f.commitRows("b=1")
+		f.startUploader()
+		f.requireOneWindow(lastTS)
+	})
+}

@@ -42,7 +42,8 @@ type uploader struct {
 	// resumedBaseTS is that of the newest base at the start. Cluster version 2 could finish a base before the log had reached it.
 	resumedBaseTS kv.Timestamp
 
-	lastAttemptTS kv.Timestamp // Of the last base that runBases has begun. A later one belongs to a process that has taken over.
+	lastAttemptTS kv.Timestamp                // Of the last base that runBases has begun. A later one belongs to a process that has taken over.
+	leases        map[string]leaseObservation // By name. Only runBases uses it.
 
 	mutex      sync.Mutex
 	cursorTS   kv.Timestamp // The log is stored from logStartTS to it.

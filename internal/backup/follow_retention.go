@@ -73,8 +73,12 @@ func (u *uploader) expireBackup(ctx context.Context, c *catalog) error {
 	if err != nil {
 		return err
 	}
+	leasedTS, err := u.findLeasedStart(ctx)
+	if err != nil {
+		return err
+	}
 	for _, entry := range c.bases {
-		if entry.timestamp > kv.NewTimestamp(time.UnixMilli(cutoffMs)) {
+		if entry.timestamp > min(kv.NewTimestamp(time.UnixMilli(cutoffMs)), leasedTS) {
 			continue
 		}
 		base, err := c.loadBase(ctx, entry)

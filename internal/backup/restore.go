@@ -29,6 +29,7 @@ type restoreJob struct {
 	marker    marker    // As this run last wrote it.
 	isResumed bool
 	reporter  *restoreReporter
+	lease     restoreLease
 
 	addProgress func(size int64)
 	changeCount int64
@@ -45,6 +46,7 @@ func RestoreBackup(ctx context.Context, session *admin.Session, options RestoreO
 // runRestore brings the cluster to the target of its plan, and then calls finish.
 func (j *restoreJob) runRestore(ctx context.Context, finish func(context.Context) error) (Summary, error) {
 	ctx = coordinator.WithRestoreAccess(ctx)
+	defer j.stopLeaseRenewals()
 	plan, err := j.prepareRestore(ctx)
 	if err != nil {
 		return Summary{}, err
@@ -67,6 +69,7 @@ func (j *restoreJob) runRestore(ctx context.Context, finish func(context.Context
 		err = j.checkRestoredRows(ctx)
 	}
 	if err == nil {
+		j.releaseLeases(ctx)
 		err = finish(ctx)
 	}
 	if err != nil {
@@ -128,7 +131,13 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 	if err := j.catalog.checkPromotion(ctx); err != nil && j.TargetTS == 0 {
 		j.reportEvent("%v", err)
 	}
+	if j.catalog.isContinuous() {
+		j.acquireLease(ctx, plan.startTS)
+	}
 	if _, err := j.catalog.verifyPlan(ctx, plan); err != nil {
+		if resumed == nil {
+			j.releaseLeases(ctx)
+		}
 		return plan, err
 	}
 	j.manifest = plan.base

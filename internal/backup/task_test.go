@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/faultstore"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // interruptRestore cancels a restore of ts once it has loaded its base.
@@ -102,16 +102,33 @@ func TestRepeatedRestoreRejectsAnotherBackupOfItsCluster(t *testing.T) {
 	})
 }
 
+func TestExpiryKeepsTheBaseOfARestoreUntilItsEnd(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		middleTS, target := f.createBackupWithTwoBases(), startSite(f.t, testcluster.Config{})
+		f.options.Retention = time.Second
+		_, err := f.restoreInto(f.t.Context(), target, middleTS, onFirstProgress(backup.Options{}, backup.PhaseVerify, func() {
+			f.startUploader()
+			time.Sleep(5 * time.Second)
+		}))
+		requireSuccess(f.t, err)
+		f.requireSourceRows(target, middleTS)
+		waitUntil(f.t, "the first base has expired", func() bool { return f.listBackup().Bases[0].Timestamp > middleTS })
+	})
+}
+
 func TestRepeatedRestoreNamesItsExpiredBase(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runFixture(t, testcluster.Config{}, func(f *fixture) {
 		middleTS, target := f.createBackupWithTwoBases(), startSite(f.t, testcluster.Config{})
 		ctx, cancel := context.WithCancel(f.t.Context())
 		defer cancel()
 		_, err := f.restoreInto(ctx, target, middleTS, onFirstProgress(backup.Options{}, backup.PhaseRestore, cancel))
 		requireErrorIs(f.t, err, context.Canceled)
-		f.options.Retention = time.Second
+		f.options.FullInterval, f.options.Retention, f.options.HoldTTL = time.Hour, time.Minute, time.Minute
 		f.startUploader()
-		f.source.waitForStatus("the first base has expired", func(*admin.Status) bool { return f.listBackup().Bases[0].Timestamp > middleTS })
+		time.Sleep(2 * time.Minute) // The lease of the restore lapses after 3 minutes.
+		requireSuccess(f.t, f.verifyAt(middleTS))
+		waitUntil(f.t, "the first base has expired", func() bool { return f.listBackup().Bases[0].Timestamp > middleTS })
 		_, err = f.restoreInto(f.t.Context(), target, middleTS, backup.Options{})
 		requireError(f.t, err, "has expired or is unusable")
 	})

@@ -38,4 +38,14 @@ gap must lie outside every recovery window. Only the gap is written, never the o
 
 ## Do the tests notice?
 
-MUTATIONS
+The fixes were removed in groups, and directed tests failed for each group. `TestSeededDisasters` has 8 seeds:
+
+| Removed | Seeds that fail |
+| --- | --- |
+| The check of a plan at its claim, and of the replay's continuity | 5. None did at first: a restore was interrupted at a random progress report, which rarely left it between its base and its log. |
+| The check of a base against recoveries | 1 |
+| The wait of a base for the log | 2 |
+| The checks of the location, and the filling of gaps | 7 |
+| The stores' rejection of reads during a restore | 4 |
+
+It does not detect the removal of the end record or of the recorded task, which only the directed tests cover.

@@ -95,7 +95,7 @@ func (s *Server) answerProbe(
 ) error {
 	response.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
 	response.Member, response.IsDiskStale = s.newRecord(), s.isDiskStale.Load()
-	response.Version = s.describeVersion()
+	response.Version, response.CertificateFault = s.describeVersion(), s.config.DescribeCertificateFault()
 	if s.wasInCluster.Load() {
 		response.ClusterId = s.getExpectedClusterID()
 	}

@@ -48,6 +48,7 @@ func (b statusBuilder) addMembers(liveMembers memberAnswers, laggingIDs []kv.Nod
 		}
 		status.Version = live.GetVersion()
 		b.MetaMembers = append(b.MetaMembers, status)
+		b.addCertificateProblem("meta member", record, live.GetCertificateFault())
 		switch incompatibility := describeIncompatibleMember(pool, record); {
 		case live.GetDiskFault() != "":
 			b.addProblem("the disk of meta member %d at %s is %s: repair it before you stop or remove another member",

@@ -2101,6 +2101,7 @@ type ProbeMemberResponse struct {
 	IsStarted            bool                   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`                            // The receiver has verified its disk and takes part in Raft.
 	DiskFault            string                 `protobuf:"bytes,10,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`                            // "slow", "full" or empty.
 	HasJoinedRecently    bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"` // Idle clients may not know the receiver's address yet.
+	CertificateFault     string                 `protobuf:"bytes,270,opt,name=certificate_fault,json=certificateFault,proto3" json:"certificate_fault,omitempty"`      // Why the receiver has rejected its current certificate files.
 	HealthReport         *HealthReport          `protobuf:"bytes,280,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	WallTimeMs           int64                  `protobuf:"varint,281,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`                         // The Unix time on the receiver's clock.
 	LoggedState          *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                          // The membership, nodes and positions at the end of the receiver's log.
@@ -2223,6 +2224,13 @@ func (x *ProbeMemberResponse) GetHasJoinedRecently() bool {
 		return x.HasJoinedRecently
 	}
 	return false
+}
+
+func (x *ProbeMemberResponse) GetCertificateFault() string {
+	if x != nil {
+		return x.CertificateFault
+	}
+	return ""
 }
 
 func (x *ProbeMemberResponse) GetHealthReport() *HealthReport {
@@ -2654,7 +2662,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vleader_term\x18x \x01(\x04R\n" +
 	"leaderTerm\x12\x19\n" +
 	"\aaddress\x18\xfa\x01 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tvoter_ids\x18\xfb\x01 \x03(\x04R\bvoterIds\"\xd8\b\n" +
+	"\tvoter_ids\x18\xfb\x01 \x03(\x04R\bvoterIds\"\x86\t\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -2670,7 +2678,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"disk_fault\x18\n" +
 	" \x01(\tR\tdiskFault\x12.\n" +
-	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12A\n" +
+	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12,\n" +
+	"\x11certificate_fault\x18\x8e\x02 \x01(\tR\x10certificateFault\x12A\n" +
 	"\rhealth_report\x18\x98\x02 \x01(\v2\x1b.perkv.cluster.HealthReportR\fhealthReport\x12!\n" +
 	"\fwall_time_ms\x18\x99\x02 \x01(\x03R\n" +
 	"wallTimeMs\x12;\n" +

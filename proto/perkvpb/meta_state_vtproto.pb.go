@@ -853,6 +853,7 @@ func (m *ProbeMemberResponse) CloneVT() *ProbeMemberResponse {
 	r.IsStarted = m.IsStarted
 	r.DiskFault = m.DiskFault
 	r.HasJoinedRecently = m.HasJoinedRecently
+	r.CertificateFault = m.CertificateFault
 	r.HealthReport = m.HealthReport.CloneVT()
 	r.WallTimeMs = m.WallTimeMs
 	r.LoggedState = m.LoggedState.CloneVT()
@@ -2591,6 +2592,9 @@ func (this *ProbeMemberResponse) EqualVT(that *ProbeMemberResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.CertificateFault != that.CertificateFault {
+		return false
 	}
 	if !this.HealthReport.EqualVT(that.HealthReport) {
 		return false
@@ -4863,6 +4867,15 @@ func (m *ProbeMemberResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if len(m.CertificateFault) > 0 {
+		i -= len(m.CertificateFault)
+		copy(dAtA[i:], m.CertificateFault)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CertificateFault)))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.UnconfirmingStoreIds) > 0 {
 		var pksize2 int
 		for _, num := range m.UnconfirmingStoreIds {
@@ -6281,6 +6294,10 @@ func (m *ProbeMemberResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.CertificateFault)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HealthReport != nil {
 		l = m.HealthReport.SizeVT()
@@ -12023,6 +12040,38 @@ func (m *ProbeMemberResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmingStoreIds", wireType)
 			}
+		case 270:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificateFault", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CertificateFault = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HealthReport", wireType)
@@ -18218,6 +18267,42 @@ func (m *ProbeMemberResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmingStoreIds", wireType)
 			}
+		case 270:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificateFault", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.CertificateFault = stringValue
+			iNdEx = postIndex
 		case 280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HealthReport", wireType)

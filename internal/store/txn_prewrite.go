@@ -70,7 +70,7 @@ func (s *store) prewriteKeys(ctx context.Context, request *pb.PrewriteRequest, r
 			if lock != nil {
 				lockView, err = view, errLockFound
 			} else if err == nil && len(effects.Data) > headerSize {
-				if reserved = s.findForeignReservation(keys, request.ReservationOwner); reserved.key != nil {
+				if reserved = s.findBlockingReservation(request, keys); reserved.key != nil {
 					err = errKeyReserved
 				}
 			}
@@ -97,6 +97,20 @@ func (s *store) prewriteKeys(ctx context.Context, request *pb.PrewriteRequest, r
 			return err
 		}
 	}
+}
+
+// findBlockingReservation is findForeignReservation for the keys of request. A writer that has queued for its other keys ignores those that it
+// inserts. The counter orders the writers of a sequenced row, and a batch that still waits for the counter may have reserved the row.
+func (s *store) findBlockingReservation(request *pb.PrewriteRequest, keys [][]byte) foreignReservation {
+	for index, mutation := range request.Mutations {
+		if mutation.RequireAbsent && request.ReservationOwner != 0 {
+			continue
+		}
+		if reserved := s.findForeignReservation(keys[index:index+1], request.ReservationOwner); reserved.key != nil {
+			return reserved
+		}
+	}
+	return foreignReservation{}
 }
 
 func getOldestTimestamp(request *pb.PrewriteRequest) kv.Timestamp {

@@ -190,7 +190,7 @@ func (g *group) evaluateMembers() {
 				size, batch.MaxSize))
 			continue
 		}
-		for index, value := range values {
+		for index, value := range values[:m.namedKeyCount] { // A row of an earlier attempt is used only if m has derived it again.
 			c := g.getCell(m, index)
 			c.value, c.isUsed, c.isWritten = value, true, c.isWritten || m.Keys[index].IsWritten
 		}

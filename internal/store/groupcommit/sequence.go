@@ -134,6 +134,12 @@ func (g *group) recordRowConflict(err error) error {
 		g.conflictingRows.addKey(key)
 		return kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "key=%.64q of a sequenced insert has a value", key)
 	}
+	if key := kv.ConvertError(err).Key; len(key) > 0 {
+		if index, hasCell := g.rows.cellIndexes[string(key)]; hasCell && g.cells[index].mutation.RequireAbsent {
+			g.conflictingRows.addKey(key)
+		}
+		return err
+	}
 	if g.rows.cellIndexes == nil || time.Since(g.startTime) < minPrewriteTimeout && g.transaction.AttemptCount == 0 {
 		return err
 	}

@@ -12,7 +12,13 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-const maxConflictKeyCount = 64
+const (
+	maxConflictKeyCount = 64
+	// attemptTTLFactor converts a TTL, which covers an attempt up to its prewrite, to the duration of the whole attempt.
+	attemptTTLFactor = 2
+	// maxUnusedTimeDivisor bounds the part of its remaining time during which a writer does not wait, since a TTL has much slack.
+	maxUnusedTimeDivisor = 3
+)
 
 // Writer holds the reservations of an interactive transaction across its attempts. It is not safe for concurrent use.
 type Writer struct {
@@ -62,8 +68,25 @@ func (w *Writer) ReserveKeys(
 	for _, key := range keys {
 		request.IsOptional = append(request.IsOptional, !containsKey(w.conflictKeys, key))
 	}
+	return w.waitForTurn(ctx, request, attemptTTLFactor*ttl)
+}
+
+// waitForTurn repeats request until it is granted. It leaves the queue once ctx has less than attemptDuration left, and then waits for
+// the end of ctx. The oldest writer of an overloaded key is always about to expire, so each turn would otherwise be lost.
+func (w *Writer) waitForTurn(ctx context.Context, request *pb.ReserveKeysRequest, attemptDuration time.Duration) error {
+	waitContext := ctx
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithDeadline(ctx, deadline.Add(-min(attemptDuration, time.Until(deadline)/maxUnusedTimeDivisor)))
+		defer cancel()
+	}
 	for {
-		if refusedKeys, err := w.sendReservation(ctx, request); err != nil || len(refusedKeys) == 0 {
+		refusedKeys, err := w.sendReservation(waitContext, request)
+		if err != nil && waitContext.Err() != nil {
+			w.ReleaseKeys(nil)
+			<-ctx.Done()
+		}
+		if err != nil || len(refusedKeys) == 0 {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package batch
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -21,7 +22,7 @@ import (
 //
 // Two overlap homes with common keys would take turns too, and a home is the primary of its batches' locks. Each connected set of
 // overlapping keys therefore has one home, in the range of its lowest key. A client knows only a part of a set, so it also adopts
-// a lower home that its batches meet at a key. Clients thus agree, and the outage of a range stops no other set.
+// a lower home that the leader of one of its keys reports. Clients thus agree, and the outage of a range stops no other set.
 // See journal/bugs/batches-exhaust-the-wait-limit.md.
 const (
 	// MinOverlapKeyCount exceeds the contended keys of one keyRole in a transfer between two wallets.
@@ -53,6 +54,8 @@ type overlapSet struct {
 	lowestKey    []byte
 	expiryTime   time.Time
 	meanSequence float64
+	// multiEntityShare measures the attempts at the overlap home with two common keys of one role. The others need only their entity's home.
+	multiEntityShare shareMeter
 }
 
 // findLiveRoot returns nil if s is nil or has expired.
@@ -68,7 +71,7 @@ func (s *overlapSet) findLiveRoot(now time.Time) *overlapSet {
 
 // offerLowestKey makes key the lowest of the root s, unless key is empty or unusable, or s has a lower one.
 func (s *overlapSet) offerLowestKey(key []byte, isUsable func(key []byte) bool) {
-	if len(key) > 0 && (s.lowestKey == nil || bytes.Compare(key, s.lowestKey) < 0) && isUsable(key) {
+	if reservation.IsLowerHome(key, s.lowestKey) && isUsable(key) {
 		s.lowestKey = bytes.Clone(key)
 	}
 }
@@ -109,18 +112,18 @@ func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable f
 		return nil
 	}
 	var lowest *overlapSet
-	var keys overlapCounter
+	var keys distinctKeyCounter
 	for _, operation := range operations {
 		hash := reservation.HashKey(operation.Key)
 		set := t.uses[hash].set.findLiveRoot(now)
 		if set != nil || isAddition(operation.Kind) { // A client with few callers knows only a part of the set.
-			keys.addKey(operation.Kind, hash)
+			keys.addKey(hash)
 		}
 		if set != nil && (lowest == nil || bytes.Compare(set.lowestKey, lowest.lowestKey) < 0) {
 			lowest = set
 		}
 	}
-	if lowest == nil || !keys.isOverlapping {
+	if lowest == nil || !keys.isFull() {
 		return nil
 	}
 	if !isUsable(lowest.lowestKey) {
@@ -154,19 +157,18 @@ func getKeyRole(kind pb.OperationKind) keyRole {
 	return roleWrite
 }
 
-// overlapCounter counts the distinct keys of each keyRole, until one has MinOverlapKeyCount.
-type overlapCounter struct {
-	hashes        [roleCount][MinOverlapKeyCount]reservation.KeyHash
-	counts        [roleCount]int
-	isOverlapping bool
+// distinctKeyCounter counts distinct keys, up to MinOverlapKeyCount.
+type distinctKeyCounter struct {
+	hashes [MinOverlapKeyCount]reservation.KeyHash
+	count  int
 }
 
-func (c *overlapCounter) addKey(kind pb.OperationKind, hash reservation.KeyHash) {
-	role := getKeyRole(kind)
-	if !c.isOverlapping && !slices.Contains(c.hashes[role][:c.counts[role]], hash) {
-		c.hashes[role][c.counts[role]] = hash
-		c.counts[role]++
-		c.isOverlapping = c.counts[role] == MinOverlapKeyCount
+func (c distinctKeyCounter) isFull() bool { return c.count == MinOverlapKeyCount }
+
+func (c *distinctKeyCounter) addKey(hash reservation.KeyHash) {
+	if !c.isFull() && !slices.Contains(c.hashes[:c.count], hash) {
+		c.hashes[c.count] = hash
+		c.count++
 	}
 }
 
@@ -177,15 +179,17 @@ type overlapAttempt struct {
 	homeKey       []byte
 	// contendedRanks is pb.ExecuteBatchResponse.Ranks if the response has IsOverlapping. A client with few callers would not see
 	// the overlap among its own batches.
-	contendedRanks   []uint32
-	competingHomeKey []byte // pb.ExecuteBatchResponse.CompetingOverlapHomeKey.
-	hasFailed        bool   // It timed out, or met a full queue.
-	isCommitted      bool
-	sequence         uint32
+	contendedRanks     []uint32
+	hasManyCompetitors bool   // pb.ExecuteBatchResponse.HasManyCompetitors.
+	competingHomeKey   []byte // pb.ExecuteBatchResponse.CompetingOverlapHomeKey.
+	hasFailed          bool   // It timed out, or met a full queue.
+	isCommitted        bool
+	sequence           uint32
 }
 
-// recordAttempt joins the keys in which attempt overlaps other batches in one set, if MinOverlapKeyCount have one role. Batches
-// at one ordinary home already commit together, so they do not count. A key for which isUsable returns false is not the lowest.
+// recordAttempt joins the keys in which attempt overlaps other batches in one set, if there are MinOverlapKeyCount of them. Batches
+// at one ordinary home already commit together, so they do not count. Nor do the keys of two entities, unless many homes compete for one.
+// A key for which isUsable returns false is not the lowest.
 func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key []byte) bool) {
 	use := keyUse{batchIdentity: attempt.batchIdentity, homeHash: reservation.HashKey(attempt.homeKey), time: time.Now()}
 	isAtOverlapHome := IsOverlapHomeKey(attempt.homeKey)
@@ -193,7 +197,10 @@ func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key [
 	defer t.mutex.Unlock()
 	t.makeRoom(len(attempt.operations), use.time)
 	var commonKeys [][]byte
-	var commonCount overlapCounter
+	var commonCount distinctKeyCounter
+	var countsByRole [roleCount]distinctKeyCounter
+	var usedSet *overlapSet
+	entityCount := 0
 	for index, operation := range attempt.operations {
 		hash := reservation.HashKey(operation.Key)
 		previous := t.uses[hash]
@@ -202,14 +209,23 @@ func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key [
 		isContended := index < len(attempt.contendedRanks) && attempt.contendedRanks[index] > 1
 		if isUsedByOther || isContended {
 			commonKeys = append(commonKeys, operation.Key)
-			commonCount.addKey(operation.Kind, hash)
+			commonCount.addKey(hash)
+			roleKeys := &countsByRole[getKeyRole(operation.Kind)]
+			roleKeys.addKey(hash)
+			entityCount = max(entityCount, roleKeys.count)
 		}
 		if use.set = previous.set.findLiveRoot(use.time); use.set != nil {
-			use.set.offerLowestKey(attempt.competingHomeKey, isUsable)
+			usedSet = use.set
+			usedSet.offerLowestKey(attempt.competingHomeKey, isUsable)
 		}
 		t.uses[hash] = use
 	}
-	if !commonCount.isOverlapping {
+	hasManyHomes := attempt.hasManyCompetitors
+	if isAtOverlapHome && usedSet != nil { // The batches here would otherwise compete from the homes of their entities.
+		usedSet.multiEntityShare.recordSample(entityCount > 1)
+		hasManyHomes = usedSet.multiEntityShare.isHigh()
+	}
+	if entityCount < MinOverlapKeyCount && (!commonCount.isFull() || !hasManyHomes) {
 		return
 	}
 	set := t.joinKeys(commonKeys, use.time, isUsable)
@@ -293,6 +309,15 @@ func (s *Sender) hasOverlapHome(request *pb.ExecuteBatchRequest) bool {
 	return homeKey != nil
 }
 
+// locateOverlapHome caches the route of homeKey, which may be empty, so that a set can adopt it. After a failure, the next response repeats it.
+func (s *Sender) locateOverlapHome(ctx context.Context, homeKey []byte) {
+	if len(homeKey) > 0 && s.connection.Router.GetCachedRoute(homeKey) == nil {
+		ctx, cancel := context.WithTimeout(ctx, minSlowAttemptDuration)
+		defer cancel()
+		_, _ = s.connection.Router.LocateKey(ctx, homeKey)
+	}
+}
+
 // recordOverlap follows an attempt of request at homeKey that took duration, and ended with response and err.
 func (s *Sender) recordOverlap(
 	request *pb.ExecuteBatchRequest, homeKey []byte, duration time.Duration, response *pb.ExecuteBatchResponse, err error,
@@ -305,7 +330,7 @@ func (s *Sender) recordOverlap(
 	attempt := overlapAttempt{
 		operations: request.Operations, batchIdentity: cmp.Or(request.Priority, request.BatchId), homeKey: homeKey,
 		hasFailed: err != nil, isCommitted: err == nil && response.CommitTs != 0, sequence: response.Sequence,
-		competingHomeKey: response.CompetingOverlapHomeKey,
+		competingHomeKey: response.CompetingOverlapHomeKey, hasManyCompetitors: response.HasManyCompetitors,
 	}
 	if response.IsOverlapping {
 		attempt.contendedRanks = response.Ranks

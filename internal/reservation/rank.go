@@ -27,6 +27,8 @@ func IsPreferredHome(key []byte, rank uint32, otherKey []byte, otherRank uint32)
 type keyContention struct {
 	eventCounts [2]int
 	partners    [2]uint64 // One bit for each hot key, by hash, that shared a batch with this key.
+	// overlapHomes has the lowest overlap home that has requested this key, or nil.
+	overlapHomes [2][]byte
 }
 
 // getRank is logarithmic in the number of partners, so that it rarely changes and clients agree on it.
@@ -89,6 +91,27 @@ func (t *RankTable) RecordPartner(hash, partner KeyHash) {
 	}
 }
 
+// ExchangeOverlapHome records that homeKey, unless it is nil, has requested the contended key. It returns the lowest of the recent ones, or nil.
+func (t *RankTable) ExchangeOverlapHome(hash KeyHash, homeKey []byte) []byte {
+	shard := &t.shards[hash%shardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	contention, isKnown := shard.keys[hash]
+	if isKnown && IsLowerHome(homeKey, contention.overlapHomes[0]) {
+		contention.overlapHomes[0] = bytes.Clone(homeKey)
+		shard.keys[hash] = contention
+	}
+	if IsLowerHome(contention.overlapHomes[1], contention.overlapHomes[0]) {
+		return contention.overlapHomes[1]
+	}
+	return contention.overlapHomes[0]
+}
+
+// IsLowerHome reports whether key is not empty, and otherKey is empty or greater.
+func IsLowerHome(key, otherKey []byte) bool {
+	return len(key) > 0 && (len(otherKey) == 0 || bytes.Compare(key, otherKey) < 0)
+}
+
 // FinishInterval forgets the previous interval.
 func (t *RankTable) FinishInterval() {
 	for index := range t.shards {
@@ -99,7 +122,9 @@ func (t *RankTable) FinishInterval() {
 				delete(shard.keys, hash)
 				continue
 			}
-			shard.keys[hash] = keyContention{[2]int{1: contention.eventCounts[0]}, [2]uint64{1: contention.partners[0]}}
+			shard.keys[hash] = keyContention{
+				[2]int{1: contention.eventCounts[0]}, [2]uint64{1: contention.partners[0]}, [2][]byte{1: contention.overlapHomes[0]},
+			}
 		}
 		shard.keyCount.Store(int32(len(shard.keys)))
 		shard.mutex.Unlock()

@@ -39,6 +39,8 @@ const (
 	tableShardCount = 8192
 	// maxShardQueueCount bounds the table to a million keys. A reservation beyond it is granted without a record.
 	maxShardQueueCount = 128
+	// manyCompetitorCount exceeds the other homes of a transfer between two entities with two hot keys each.
+	manyCompetitorCount = 4
 	// MaxSmallKeyCount is the size of the largest write set that commits without special protection from starvation.
 	MaxSmallKeyCount = 16
 )
@@ -364,24 +366,35 @@ func (t *Table) Release(hash KeyHash, owner uint64) {
 	}
 }
 
-// FindCompetingBatch returns the priority and the home key of the oldest batch, not of owner, that holds or waits for the key, or 0 and nil.
-func (t *Table) FindCompetingBatch(hash KeyHash, owner uint64) (priority kv.Timestamp, homeKey []byte) {
+// Competitors describes the batches of other owners that hold or wait for a key. Each home has one ticket for all of its batches.
+type Competitors struct {
+	Priority kv.Timestamp // Of the oldest, or 0.
+	AreMany  bool         // There are at least manyCompetitorCount tickets.
+}
+
+// FindCompetitors returns the Competitors of owner for the key.
+func (t *Table) FindCompetitors(hash KeyHash, owner uint64) (competitors Competitors) {
 	shard := t.lockShard(hash)
 	defer shard.mutex.Unlock()
+	ticketCount := 0
 	addTicket := func(ticket *Ticket) {
-		if !ticket.IsInteractive && ticket.Owner != owner && (priority == 0 || ticket.Priority < priority) {
-			priority, homeKey = ticket.Priority, ticket.HomeKey
+		if ticket.IsInteractive || ticket.Owner == owner {
+			return
 		}
+		if ticketCount++; competitors.Priority == 0 || ticket.Priority < competitors.Priority {
+			competitors.Priority = ticket.Priority
+		}
+		competitors.AreMany = ticketCount >= manyCompetitorCount
 	}
 	if queue := *shard.findLink(hash); queue != nil {
 		addTicket(&queue.holder)
 		for _, w := range queue.waiters {
-			if addTicket(&w.Ticket); !w.IsHome && priority != 0 && w.Priority >= priority {
+			if addTicket(&w.Ticket); !w.IsHome && competitors.AreMany { // The remaining waiters are younger.
 				break
 			}
 		}
 	}
-	return priority, homeKey
+	return competitors
 }
 
 // IsHolder reports whether owner holds the key.

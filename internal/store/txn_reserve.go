@@ -55,6 +55,10 @@ func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest,
 	if len(request.HomeKey) > 0 {
 		reads = make([]pb.ReservedKey, len(request.Keys))
 	}
+	var overlapHomeKey []byte
+	if batch.IsOverlapHomeKey(request.HomeKey) {
+		overlapHomeKey = request.HomeKey
+	}
 	var err error
 	size := 0
 	for index, key := range request.Keys {
@@ -70,7 +74,9 @@ func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest,
 		if read == nil {
 			continue
 		}
-		read.Rank = s.ranks.GetRank(hash)
+		if read.Rank = s.ranks.GetRank(hash); read.Rank > 0 {
+			read.CompetingOverlapHomeKey = s.ranks.ExchangeOverlapHome(hash, overlapHomeKey)
+		}
 		if size += len(read.Value); size > batch.MaxSize && err == nil {
 			err = kv.NewError(pb.Code_CODE_TOO_LARGE, "values have %d bytes: the limit of one reply is %d bytes",
 				size, batch.MaxSize)
@@ -129,10 +135,8 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 		if !hasWaited {
 			c.ranks.RecordContention(hash)
 			if read != nil {
-				priority, homeKey := c.reservations.FindCompetingBatch(hash, request.Owner)
-				if read.CompetingPriority = priority; batch.IsOverlapHomeKey(homeKey) {
-					read.CompetingOverlapHomeKey = homeKey
-				}
+				competitors := c.reservations.FindCompetitors(hash, request.Owner)
+				read.CompetingPriority, read.HasManyCompetitors = competitors.Priority, competitors.AreMany
 			}
 			if request.MayRedirect &&
 				reservation.IsPreferredHome(key, c.ranks.GetRank(hash), request.HomeKey, request.HomeRank) {

@@ -364,6 +364,7 @@ type ExecuteBatchResponse struct {
 	QueuedKeyRank           uint32 `protobuf:"varint,212,opt,name=queued_key_rank,json=queuedKeyRank,proto3" json:"queued_key_rank,omitempty"`
 	IsOverlapping           bool   `protobuf:"varint,210,opt,name=is_overlapping,json=isOverlapping,proto3" json:"is_overlapping,omitempty"`                                  // The batch has waited behind batches of other homes for several keys.
 	CompetingOverlapHomeKey []byte `protobuf:"bytes,326,opt,name=competing_overlap_home_key,json=competingOverlapHomeKey,proto3" json:"competing_overlap_home_key,omitempty"` // The lowest of the ReservedKey fields of this name that the batch has met.
+	HasManyCompetitors      bool   `protobuf:"varint,327,opt,name=has_many_competitors,json=hasManyCompetitors,proto3" json:"has_many_competitors,omitempty"`                 // A key of the batch has had the ReservedKey field of this name.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -473,6 +474,13 @@ func (x *ExecuteBatchResponse) GetCompetingOverlapHomeKey() []byte {
 		return x.CompetingOverlapHomeKey
 	}
 	return nil
+}
+
+func (x *ExecuteBatchResponse) GetHasManyCompetitors() bool {
+	if x != nil {
+		return x.HasManyCompetitors
+	}
+	return false
 }
 
 // OperationsRequest carries the operations of a batch that lie in one range, for a client that coordinates the batch. The leader
@@ -858,7 +866,8 @@ type ReservedKey struct {
 	IsBusy   bool                   `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`        // The key was not read, but may be reserved. The owner requests it again, or releases it.
 	// If the key was contended, the priority of the oldest batch of another home that held or waited for it, or 0. Always valid.
 	CompetingPriority       uint64 `protobuf:"fixed64,7,opt,name=competing_priority,json=competingPriority,proto3" json:"competing_priority,omitempty"`
-	CompetingOverlapHomeKey []byte `protobuf:"bytes,326,opt,name=competing_overlap_home_key,json=competingOverlapHomeKey,proto3" json:"competing_overlap_home_key,omitempty"` // The home key of that batch, if it is an overlap home. Always valid.
+	CompetingOverlapHomeKey []byte `protobuf:"bytes,326,opt,name=competing_overlap_home_key,json=competingOverlapHomeKey,proto3" json:"competing_overlap_home_key,omitempty"` // The lowest overlap home that has recently requested the key, if that is hot. Always valid.
+	HasManyCompetitors      bool   `protobuf:"varint,327,opt,name=has_many_competitors,json=hasManyCompetitors,proto3" json:"has_many_competitors,omitempty"`                 // So many other homes held or waited for the key that each gets few turns. Always valid.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -947,6 +956,13 @@ func (x *ReservedKey) GetCompetingOverlapHomeKey() []byte {
 		return x.CompetingOverlapHomeKey
 	}
 	return nil
+}
+
+func (x *ReservedKey) GetHasManyCompetitors() bool {
+	if x != nil {
+		return x.HasManyCompetitors
+	}
+	return false
 }
 
 // ReleaseKeysRequest ends the reservations and the waits of owner.
@@ -1194,7 +1210,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\fmay_redirect\x18\x06 \x01(\bR\vmayRedirect\x12&\n" +
 	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\x12'\n" +
 	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x129\n" +
-	"\x18partner_operation_number\x18\xc0\x02 \x01(\rR\x16partnerOperationNumber\"\xce\x03\n" +
+	"\x18partner_operation_number\x18\xc0\x02 \x01(\rR\x16partnerOperationNumber\"\x81\x04\n" +
 	"\x14ExecuteBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x06R\bcommitTs\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x16\n" +
@@ -1207,7 +1223,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"queueIndex\x12'\n" +
 	"\x0fqueued_key_rank\x18\xd4\x01 \x01(\rR\rqueuedKeyRank\x12&\n" +
 	"\x0eis_overlapping\x18\xd2\x01 \x01(\bR\risOverlapping\x12<\n" +
-	"\x1acompeting_overlap_home_key\x18\xc6\x02 \x01(\fR\x17competingOverlapHomeKey\"\x9d\x03\n" +
+	"\x1acompeting_overlap_home_key\x18\xc6\x02 \x01(\fR\x17competingOverlapHomeKey\x121\n" +
+	"\x14has_many_competitors\x18\xc7\x02 \x01(\bR\x12hasManyCompetitors\"\x9d\x03\n" +
 	"\x11OperationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x06R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1244,7 +1261,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x0fskips_busy_keys\x18\v \x01(\bR\rskipsBusyKeys\"{\n" +
 	"\x13ReserveKeysResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1c.perkv.cluster.ReserveStatusR\x06status\x12.\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1a.perkv.cluster.ReservedKeyR\x04keys\"\x89\x02\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1a.perkv.cluster.ReservedKeyR\x04keys\"\xbc\x02\n" +
 	"\vReservedKey\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x17\n" +
@@ -1253,7 +1270,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x04rank\x18\x05 \x01(\rR\x04rank\x12\x17\n" +
 	"\ais_busy\x18\x06 \x01(\bR\x06isBusy\x12-\n" +
 	"\x12competing_priority\x18\a \x01(\x06R\x11competingPriority\x12<\n" +
-	"\x1acompeting_overlap_home_key\x18\xc6\x02 \x01(\fR\x17competingOverlapHomeKey\">\n" +
+	"\x1acompeting_overlap_home_key\x18\xc6\x02 \x01(\fR\x17competingOverlapHomeKey\x121\n" +
+	"\x14has_many_competitors\x18\xc7\x02 \x01(\bR\x12hasManyCompetitors\">\n" +
 	"\x12ReleaseKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\"g\n" +

@@ -107,6 +107,7 @@ func (m *ExecuteBatchResponse) CloneVT() *ExecuteBatchResponse {
 	r.QueueIndex = m.QueueIndex
 	r.QueuedKeyRank = m.QueuedKeyRank
 	r.IsOverlapping = m.IsOverlapping
+	r.HasManyCompetitors = m.HasManyCompetitors
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -283,6 +284,7 @@ func (m *ReservedKey) CloneVT() *ReservedKey {
 	r.Rank = m.Rank
 	r.IsBusy = m.IsBusy
 	r.CompetingPriority = m.CompetingPriority
+	r.HasManyCompetitors = m.HasManyCompetitors
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -548,6 +550,9 @@ func (this *ExecuteBatchResponse) EqualVT(that *ExecuteBatchResponse) bool {
 	if string(this.CompetingOverlapHomeKey) != string(that.CompetingOverlapHomeKey) {
 		return false
 	}
+	if this.HasManyCompetitors != that.HasManyCompetitors {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -777,6 +782,9 @@ func (this *ReservedKey) EqualVT(that *ReservedKey) bool {
 		return false
 	}
 	if string(this.CompetingOverlapHomeKey) != string(that.CompetingOverlapHomeKey) {
+		return false
+	}
+	if this.HasManyCompetitors != that.HasManyCompetitors {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1112,6 +1120,18 @@ func (m *ExecuteBatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasManyCompetitors {
+		i--
+		if m.HasManyCompetitors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.CompetingOverlapHomeKey) > 0 {
 		i -= len(m.CompetingOverlapHomeKey)
@@ -1608,6 +1628,18 @@ func (m *ReservedKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasManyCompetitors {
+		i--
+		if m.HasManyCompetitors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.CompetingOverlapHomeKey) > 0 {
 		i -= len(m.CompetingOverlapHomeKey)
 		copy(dAtA[i:], m.CompetingOverlapHomeKey)
@@ -1998,6 +2030,9 @@ func (m *ExecuteBatchResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasManyCompetitors {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2167,6 +2202,9 @@ func (m *ReservedKey) SizeVT() (n int) {
 	l = len(m.CompetingOverlapHomeKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasManyCompetitors {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3121,6 +3159,26 @@ func (m *ExecuteBatchResponse) UnmarshalVT(dAtA []byte) error {
 				m.CompetingOverlapHomeKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 327:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasManyCompetitors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasManyCompetitors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4195,6 +4253,26 @@ func (m *ReservedKey) UnmarshalVT(dAtA []byte) error {
 				m.CompetingOverlapHomeKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 327:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasManyCompetitors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasManyCompetitors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5485,6 +5563,26 @@ func (m *ExecuteBatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CompetingOverlapHomeKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 327:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasManyCompetitors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasManyCompetitors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6540,6 +6638,26 @@ func (m *ReservedKey) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CompetingOverlapHomeKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 327:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasManyCompetitors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasManyCompetitors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

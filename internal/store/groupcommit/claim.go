@@ -51,6 +51,7 @@ type claim struct {
 	priority                kv.Timestamp // That of the oldest member, while isRequested.
 	competingPriority       kv.Timestamp // See pb.ReservedKey.
 	competingOverlapHomeKey []byte       // See pb.ReservedKey.
+	hasManyCompetitors      bool         // See pb.ReservedKey.
 	mustYield               bool         // An older batch waits for the reservation that the request in flight returns.
 	mustYieldIfBlocked      bool         // An older transaction waits for it.
 	isInBulkRequest         bool         // A member with usesBulkRequests has sent the latest request.
@@ -186,8 +187,9 @@ func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse,
 	for index, c := range claims {
 		if hasRanks {
 			if c.read = response.Keys[index]; !c.wasBusy {
-				c.competingPriority, c.competingOverlapHomeKey = c.read.CompetingPriority, c.read.CompetingOverlapHomeKey
+				c.competingPriority, c.hasManyCompetitors = c.read.CompetingPriority, c.read.HasManyCompetitors
 			}
+			c.competingOverlapHomeKey = c.read.CompetingOverlapHomeKey
 			if c.rank, c.hasRank = c.read.Rank, true; c.rank > 0 {
 				h.Ranks.RecordPartner(h.hash, reservation.HashKey(c.key))
 			}

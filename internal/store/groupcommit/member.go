@@ -195,7 +195,7 @@ func (m *member) isOverlapping() bool {
 // findCompetingOverlapHome returns the lowest overlap home that has competed for a claim of m, or nil.
 func (m *member) findCompetingOverlapHome() (lowestKey []byte) {
 	for _, c := range m.claims {
-		if c != nil && len(c.competingOverlapHomeKey) > 0 && (lowestKey == nil || bytes.Compare(c.competingOverlapHomeKey, lowestKey) < 0) {
+		if c != nil && reservation.IsLowerHome(c.competingOverlapHomeKey, lowestKey) {
 			lowestKey = c.competingOverlapHomeKey
 		}
 	}
@@ -213,6 +213,7 @@ func (m *member) setRanks(homeRank uint32) {
 	}
 	m.response.Ranks, m.response.IsOverlapping = make([]uint32, len(m.KeyIndexes)), m.isOverlapping()
 	m.response.CompetingOverlapHomeKey = m.findCompetingOverlapHome()
+	m.response.HasManyCompetitors = slices.ContainsFunc(m.claims, func(c *claim) bool { return c != nil && c.hasManyCompetitors })
 	for i, keyIndex := range m.KeyIndexes {
 		if c := m.claims[keyIndex]; c == nil {
 			m.response.Ranks[i] = 1 + homeRank

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -58,7 +57,7 @@ func (o *Options) raisePromotionEpoch(ctx context.Context, session *admin.Sessio
 func (o *Options) fenceSource(ctx context.Context, source *admin.Session, successorID uint64) (kv.Timestamp, error) {
 	err := o.callMeta(ctx, source, transport.MethodRecordLineage, &pb.Lineage{SuccessorClusterId: successorID})
 	if err == nil {
-		err = o.setRangeState(ctx, source, &pb.RestoreState{RestoreTs: math.MaxUint64, Phase: pb.RestorePhase_RESTORE_PHASE_REPLACED})
+		err = o.setRangeState(ctx, source, kv.NewReplacedState())
 	}
 	var fenceTS kv.Timestamp
 	if err == nil {

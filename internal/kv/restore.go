@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"math"
 
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -16,4 +17,9 @@ func IsRestoreMarker(key []byte) bool { return string(key) == RestoreMarkerKey }
 // CompareRestoreStates orders a and b, which may be nil, as a range passes through them.
 func CompareRestoreStates(a, b *pb.RestoreState) int {
 	return cmp.Or(cmp.Compare(a.GetRestoreTs(), b.GetRestoreTs()), cmp.Compare(a.GetPhase(), b.GetPhase()))
+}
+
+// NewReplacedState returns the final state, which a promotion gives to every range of its source.
+func NewReplacedState() *pb.RestoreState {
+	return &pb.RestoreState{RestoreTs: math.MaxUint64, Phase: pb.RestorePhase_RESTORE_PHASE_REPLACED}
 }

@@ -171,6 +171,10 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan) (fenceTS kv.Time
 	if err != nil {
 		return 0, err
 	}
+	restoreState, err := r.fetchRestoreState(ctx)
+	if err != nil {
+		return 0, err
+	}
 	requests := map[kv.NodeID]*pb.RebuildRangesRequest{}
 	for _, store := range stores {
 		requests[store.NodeId] = &pb.RebuildRangesRequest{
@@ -186,6 +190,7 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan) (fenceTS kv.Time
 	for index, planned := range plan.Ranges {
 		rebuilt := &pb.RebuiltRange{Range: planned.getDescriptor()}
 		rebuilt.Range.RangeId, rebuilt.Range.Version = record.FirstRangeId+kv.RangeID(index), uint64(plan.Epoch)<<epochVersionShift
+		rebuilt.Range.Restore = restoreState
 		rebuilt.Range.RecoveryWindows = []*pb.RecoveryWindow{{
 			CompleteTs: planned.CompleteTS, LastCommitTs: planned.LastCommitTS, RebuildTs: rebuildTS, Epoch: plan.Epoch, IsEmpty: planned.IsEmpty,
 		}}
@@ -210,6 +215,23 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan) (fenceTS kv.Time
 		}
 	}
 	return record.FenceTs, nil
+}
+
+// fetchRestoreState returns the latest protection by a restore or a promotion of which meta knows, or nil. A source may have missed it.
+func (r *Ranges) fetchRestoreState(ctx context.Context) (*pb.RestoreState, error) {
+	status, err := r.fetchStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if status.Lineage.GetSuccessorClusterId() != 0 {
+		return kv.NewReplacedState(), nil
+	}
+	latest := status.Restore.GetState()
+	err = r.visitDirectory(ctx, func(entry *pb.RangeStatus) error { // A recovery of meta loses the record.
+		latest = slices.MaxFunc([]*pb.RestoreState{latest, entry.Route.Range.Restore}, kv.CompareRestoreStates)
+		return nil
+	})
+	return latest, err
 }
 
 // waitForSurvivors returns the stores that are not fenced, once each serves in epoch and has learned fenceTS.

@@ -108,7 +108,7 @@ func selectParts(log *inspectedLog, request *pb.RebuildRangesRequest, safePoint 
 				rebuilt.SourceRangeId, part.StartKey, part.EndKey, rebuilt.SourceEntry)
 		}
 		log.replacedIndex, part = rebuilt.ReplacedIndex, part.CloneVT()
-		part.Restore = source.Restore
+		part.Restore = slices.MaxFunc([]*pb.RestoreState{source.Restore, part.Restore}, kv.CompareRestoreStates)
 		for _, window := range source.RecoveryWindows {
 			if window.RebuildTs >= safePoint || window.Epoch != 0 && window.Epoch >= request.FirstUnreportedEpoch {
 				part.RecoveryWindows = append(part.RecoveryWindows, window)

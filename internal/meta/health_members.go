@@ -77,7 +77,7 @@ func (m *member) runRoundTripProbes(ctx context.Context) {
 			if retry.Sleep(ctx, time.Until(dueTime)) != nil {
 				return
 			}
-			m.server.pool.GetPeer(stores[nodeID], transport.LaneRequest).StartCall(transport.MethodProbeStore, request, &pb.NodeRecord{},
+			m.server.pool.GetPeer(stores[nodeID], transport.LaneRequest).StartCall(transport.MethodProbeStore, request, &pb.ProbeStoreResponse{},
 				probeTimeout, func(err error) { m.memberHealth.recordProbe(nodeID, time.Since(dueTime), err) })
 		}
 		if retry.Sleep(ctx, time.Until(startTime.Add(roundTripProbeInterval))) != nil {

@@ -58,9 +58,17 @@ func (l *leader) listSilentStores(ctx context.Context, stores []storeView) []*pb
 }
 
 func probePeer(ctx context.Context, peer *transport.Peer, record *pb.NodeRecord) bool {
-	holder := &pb.NodeRecord{}
-	return peer.Call(ctx, transport.MethodProbeStore, &pb.Empty{}, holder, probeTimeout) == nil &&
-		holder.RegistrationToken == record.RegistrationToken && holder.Address == record.Address
+	return findStoreProcess(ctx, peer, record) != nil
+}
+
+// findStoreProcess returns nil unless a process with the address and the registration token of record answers at peer.
+func findStoreProcess(ctx context.Context, peer *transport.Peer, record *pb.NodeRecord) *pb.ProbeStoreResponse {
+	holder := &pb.ProbeStoreResponse{}
+	if peer.Call(ctx, transport.MethodProbeStore, &pb.Empty{}, holder, probeTimeout) != nil ||
+		holder.RegistrationToken != record.RegistrationToken || holder.Address != record.Address {
+		return nil
+	}
+	return holder
 }
 
 // runStoreProbes probes each store periodically, and a store that has just registered at once.

@@ -9,6 +9,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -63,6 +64,9 @@ func (l *leader) registerStore(
 		response.WasDrained = true
 		return nil
 	}
+	if err := l.probeOriginalStore(ctx, request); err != nil {
+		return err
+	}
 	if err := l.waitForDisplacedStores(ctx, request); err != nil {
 		return err
 	}
@@ -109,6 +113,21 @@ func (l *leader) recordImpliedRemoval(ctx context.Context, address string) error
 		}
 	}
 	return nil
+}
+
+// probeOriginalStore fails if another process runs at the address of request, on a copy of the same directory. The sender would
+// otherwise start a new incarnation, which its peers would report to that process as the proof of an old disk.
+func (l *leader) probeOriginalStore(ctx context.Context, request *pb.RegisterStoreRequest) error {
+	record := cmp.Or(l.getState().GetNode(request.NodeId), l.getState().FindNode(request.RegistrationToken))
+	if request.ProcessNonce == 0 || record == nil || record.Address != request.Address {
+		return nil
+	}
+	holder := findStoreProcess(ctx, l.server.pool.GetPeer(request.Address, transport.LaneBulk), record)
+	if holder == nil || holder.ProcessNonce == request.ProcessNonce {
+		return nil
+	}
+	return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "store node_id=%d runs at %s in another process, so this data directory is a copy: "+
+		"start this store with an empty data directory and its own --advertise address", record.NodeId, record.Address)
 }
 
 // waitForDisplacedStores returns once every store whose id or address request would take over is down. It fails if one

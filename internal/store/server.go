@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,8 @@ type Server struct {
 	stopRecord *pb.StopRecord        // Of the last host that this process has started and closed, or nil.
 	filesMutex syncutil.IOMutex      // Held while the engine or the log is open.
 	fenceCalls fenceCallTracker
+
+	processNonce uint64 // See pb.ProbeStoreResponse. It is not 0.
 }
 
 // NewServer locks the data directory and listens, or fails at once.
@@ -69,7 +72,7 @@ func NewServer(config node.Config) (*Server, error) {
 	if err := config.CheckClusterID(directory.GetIdentity().ClusterID); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	server := &Server{config: config, directory: directory, filesMutex: syncutil.NewIOMutex()}
+	server := &Server{config: config, directory: directory, filesMutex: syncutil.NewIOMutex(), processNonce: rand.Uint64() | 1}
 	if err := server.openListener(); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
@@ -218,7 +221,8 @@ func (s *Server) runNode(ctx context.Context) error {
 	}
 }
 
-func (s *Server) answerProbe(_ context.Context, _ *pb.Empty, response *pb.NodeRecord) error {
+func (s *Server) answerProbe(_ context.Context, _ *pb.Empty, response *pb.ProbeStoreResponse) error {
+	response.ProcessNonce = s.processNonce
 	response.Address, response.RegistrationToken = s.config.AdvertiseAddress, s.directory.GetIdentity().RegistrationToken
 	return nil
 }
@@ -269,7 +273,7 @@ func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, pos
 	request := &pb.RegisterStoreRequest{
 		NodeId: identity.NodeID, Address: s.config.AdvertiseAddress, HttpAddress: s.config.HTTPAddress,
 		Zone: s.config.Zone, RegistrationToken: identity.RegistrationToken, MetaPositions: positions.listPositions(),
-		Version: s.config.DescribeVersion(s.directory),
+		Version: s.config.DescribeVersion(s.directory), ProcessNonce: s.processNonce,
 	}
 	if formerCount := len(identity.FormerNodeIDs); identity.NodeID == 0 && formerCount > 0 {
 		request.ReplacedNodeId = identity.FormerNodeIDs[formerCount-1]

@@ -32,7 +32,7 @@ const (
 	MethodSetRestoreState Method = 58 // SetRestoreStateRequest, SetRestoreStateResponse.
 
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.
-	MethodProbeStore       Method = 29 // Empty, NodeRecord: the address and registration token of the store.
+	MethodProbeStore       Method = 29 // Empty, ProbeStoreResponse.
 	MethodGetMetaPositions Method = 31 // MetaPositionsRequest, LogPositions.
 )
 

@@ -310,6 +310,7 @@ type RegisterStoreRequest struct {
 	ReplacedNodeId    uint32                 `protobuf:"varint,6,opt,name=replaced_node_id,json=replacedNodeId,proto3" json:"replaced_node_id,omitempty"`         // With node_id 0: the former id of a store whose disk was old or corrupt.
 	MetaPositions     []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`               // As in StoreHeartbeatRequest.
 	Version           *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`
+	ProcessNonce      uint64                 `protobuf:"fixed64,250,opt,name=process_nonce,json=processNonce,proto3" json:"process_nonce,omitempty"` // As in ProbeStoreResponse.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -400,6 +401,74 @@ func (x *RegisterStoreRequest) GetVersion() *NodeVersion {
 	return nil
 }
 
+func (x *RegisterStoreRequest) GetProcessNonce() uint64 {
+	if x != nil {
+		return x.ProcessNonce
+	}
+	return 0
+}
+
+// ProbeStoreResponse identifies the store at an address. The previous release sends a NodeRecord, which has the same field numbers.
+type ProbeStoreResponse struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Address           string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	RegistrationToken uint64                 `protobuf:"fixed64,5,opt,name=registration_token,json=registrationToken,proto3" json:"registration_token,omitempty"`
+	ProcessNonce      uint64                 `protobuf:"fixed64,250,opt,name=process_nonce,json=processNonce,proto3" json:"process_nonce,omitempty"` // A random number that tells the processes on copies of one directory apart.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ProbeStoreResponse) Reset() {
+	*x = ProbeStoreResponse{}
+	mi := &file_perkvpb_meta_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeStoreResponse) ProtoMessage() {}
+
+func (x *ProbeStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeStoreResponse.ProtoReflect.Descriptor instead.
+func (*ProbeStoreResponse) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProbeStoreResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ProbeStoreResponse) GetRegistrationToken() uint64 {
+	if x != nil {
+		return x.RegistrationToken
+	}
+	return 0
+}
+
+func (x *ProbeStoreResponse) GetProcessNonce() uint64 {
+	if x != nil {
+		return x.ProcessNonce
+	}
+	return 0
+}
+
 type RegisterStoreResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	NodeId             uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -417,7 +486,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_perkvpb_meta_cluster_proto_msgTypes[5]
+	mi := &file_perkvpb_meta_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +498,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_cluster_proto_msgTypes[5]
+	mi := &file_perkvpb_meta_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +511,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_cluster_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_meta_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegisterStoreResponse) GetNodeId() uint32 {
@@ -519,7 +588,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_perkvpb_meta_cluster_proto_msgTypes[6]
+	mi := &file_perkvpb_meta_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +600,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_cluster_proto_msgTypes[6]
+	mi := &file_perkvpb_meta_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +613,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_cluster_proto_rawDescGZIP(), []int{6}
+	return file_perkvpb_meta_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint32 {
@@ -580,7 +649,7 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12-\n" +
 	"\x13is_for_new_replicas\x18\x02 \x01(\bR\x10isForNewReplicas\"D\n" +
 	"\x10GetNodesResponse\x120\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x1a.perkv.cluster.NodeAddressR\x05nodes\"\xd2\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1a.perkv.cluster.NodeAddressR\x05nodes\"\xf8\x02\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -589,7 +658,12 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12(\n" +
 	"\x10replaced_node_id\x18\x06 \x01(\rR\x0ereplacedNodeId\x12A\n" +
 	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xd0\x03\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\x12$\n" +
+	"\rprocess_nonce\x18\xfa\x01 \x01(\x06R\fprocessNonce\"\x83\x01\n" +
+	"\x12ProbeStoreResponse\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12-\n" +
+	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12$\n" +
+	"\rprocess_nonce\x18\xfa\x01 \x01(\x06R\fprocessNonce\"\xd0\x03\n" +
 	"\x15RegisterStoreResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\x11recorded_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10recordedPosition\x12:\n" +
@@ -616,38 +690,39 @@ func file_perkvpb_meta_cluster_proto_rawDescGZIP() []byte {
 	return file_perkvpb_meta_cluster_proto_rawDescData
 }
 
-var file_perkvpb_meta_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_perkvpb_meta_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_perkvpb_meta_cluster_proto_goTypes = []any{
 	(*GetClusterResponse)(nil),    // 0: perkv.cluster.GetClusterResponse
 	(*InitRequest)(nil),           // 1: perkv.cluster.InitRequest
 	(*GetNodesRequest)(nil),       // 2: perkv.cluster.GetNodesRequest
 	(*GetNodesResponse)(nil),      // 3: perkv.cluster.GetNodesResponse
 	(*RegisterStoreRequest)(nil),  // 4: perkv.cluster.RegisterStoreRequest
-	(*RegisterStoreResponse)(nil), // 5: perkv.cluster.RegisterStoreResponse
-	(*RemoveNodeRequest)(nil),     // 6: perkv.cluster.RemoveNodeRequest
-	(*NodeAddress)(nil),           // 7: perkv.cluster.NodeAddress
-	(*ClusterSettings)(nil),       // 8: perkv.cluster.ClusterSettings
-	(*ClusterVersion)(nil),        // 9: perkv.cluster.ClusterVersion
-	(*NodeVersion)(nil),           // 10: perkv.cluster.NodeVersion
-	(*RecoveryEpochs)(nil),        // 11: perkv.cluster.RecoveryEpochs
-	(*Lineage)(nil),               // 12: perkv.cluster.Lineage
-	(*LogPosition)(nil),           // 13: perkv.cluster.LogPosition
+	(*ProbeStoreResponse)(nil),    // 5: perkv.cluster.ProbeStoreResponse
+	(*RegisterStoreResponse)(nil), // 6: perkv.cluster.RegisterStoreResponse
+	(*RemoveNodeRequest)(nil),     // 7: perkv.cluster.RemoveNodeRequest
+	(*NodeAddress)(nil),           // 8: perkv.cluster.NodeAddress
+	(*ClusterSettings)(nil),       // 9: perkv.cluster.ClusterSettings
+	(*ClusterVersion)(nil),        // 10: perkv.cluster.ClusterVersion
+	(*NodeVersion)(nil),           // 11: perkv.cluster.NodeVersion
+	(*RecoveryEpochs)(nil),        // 12: perkv.cluster.RecoveryEpochs
+	(*Lineage)(nil),               // 13: perkv.cluster.Lineage
+	(*LogPosition)(nil),           // 14: perkv.cluster.LogPosition
 }
 var file_perkvpb_meta_cluster_proto_depIdxs = []int32{
-	7,  // 0: perkv.cluster.GetClusterResponse.members:type_name -> perkv.cluster.NodeAddress
-	8,  // 1: perkv.cluster.GetClusterResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	9,  // 2: perkv.cluster.GetClusterResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	10, // 3: perkv.cluster.GetClusterResponse.member_version:type_name -> perkv.cluster.NodeVersion
-	11, // 4: perkv.cluster.GetClusterResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	12, // 5: perkv.cluster.GetClusterResponse.lineage:type_name -> perkv.cluster.Lineage
-	8,  // 6: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
-	7,  // 7: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
-	13, // 8: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	10, // 9: perkv.cluster.RegisterStoreRequest.version:type_name -> perkv.cluster.NodeVersion
-	13, // 10: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
-	8,  // 11: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	9,  // 12: perkv.cluster.RegisterStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	11, // 13: perkv.cluster.RegisterStoreResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	8,  // 0: perkv.cluster.GetClusterResponse.members:type_name -> perkv.cluster.NodeAddress
+	9,  // 1: perkv.cluster.GetClusterResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	10, // 2: perkv.cluster.GetClusterResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	11, // 3: perkv.cluster.GetClusterResponse.member_version:type_name -> perkv.cluster.NodeVersion
+	12, // 4: perkv.cluster.GetClusterResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	13, // 5: perkv.cluster.GetClusterResponse.lineage:type_name -> perkv.cluster.Lineage
+	9,  // 6: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
+	8,  // 7: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
+	14, // 8: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
+	11, // 9: perkv.cluster.RegisterStoreRequest.version:type_name -> perkv.cluster.NodeVersion
+	14, // 10: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
+	9,  // 11: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	10, // 12: perkv.cluster.RegisterStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	12, // 13: perkv.cluster.RegisterStoreResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -668,7 +743,7 @@ func file_perkvpb_meta_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_cluster_proto_rawDesc), len(file_perkvpb_meta_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,9 @@ The options that lost were rejected by reasoning, and not built.
 | A removed store on an old disk | Those voters are outdated, so the replica waits for newer ones | A removal that waits while any store awaits its target. It covers no store that restarts later, and a dead store without replicas would need a declaration. |
 | A lost voter that still runs | Promises, as for an awaited one | Refusing its messages. Stores that have not heard of the declaration would still follow it. |
 
+The first rule for removed stores hung a replica whose running voters had all joined since its restart, because it queried none of them (`TestReplicaThatListsARemovedStoreQueriesANewerLeader`).
+A suspended replica now queries its leader, even one that has joined since the restart, and resumes the queries of its voters at each election timeout.
+
 ## What waits longer
 
 | Fault | Before | Now waits for |
@@ -33,4 +36,3 @@ The options that lost were rejected by reasoning, and not built.
 
 - Among three or four voters, a lost store and an old disk are no minority, whether or not the store runs. Among five, the promises beside a lost voter ignore unapplied changes, and a voter
   that has no replica yet, because no return would end those waits.
-- A replica whose disk lists a removed store stays suspended if every running voter has joined since its restart, because it queries no such store. That ends with the wait for the other peer.

@@ -158,7 +158,9 @@ func (g *Group) startCampaign() bool {
 	if g.skippedTerm.Load() != 0 && g.lacksPromises(g.host.peerCheck.state.Load(), g.voters) {
 		g.requestPromises()
 	}
-	g.skipForgottenTerms()
+	if g.skipForgottenTerms(); g.lacksAnswers(g.host.peerCheck.state.Load(), g.voters) {
+		g.resumeVoterQueries()
+	}
 	if g.detachedLog != nil {
 		g.restoreLostEntries()
 		g.startLossCheck()

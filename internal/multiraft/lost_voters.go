@@ -70,6 +70,7 @@ func (p *peer) skipComparison(result peerResult) {
 }
 
 // queryMembershipsOnRequest replaces compareLogs for a skipped peer, which may return as a candidate or a leader. It stays unknown.
+// It also serves a peer that the comparison omits.
 func (p *peer) queryMembershipsOnRequest() {
 	for h := p.host; h.fencer != nil && p.waitForQueryTimer(nil); {
 		if !p.hasQueryRequest.Swap(false) {
@@ -87,9 +88,10 @@ func (p *peer) queryMembershipsOnRequest() {
 		var previousState *checkState
 		h.peerCheck.updateState(func(state *checkState) {
 			previousState = h.peerCheck.state.Load()
-			result := state.peers[p.nodeID]
-			result.endsOfLostPeer = ends
-			state.peers[p.nodeID] = result
+			if result, isQueried := state.peers[p.nodeID]; isQueried {
+				result.endsOfLostPeer = ends
+				state.peers[p.nodeID] = result
+			}
 			state.mergeReportedVoters(voters)
 		})
 		h.resumeQueries(previousState)

@@ -241,7 +241,6 @@ func (h *Host) resumeQueries(previousState *checkState) {
 	}
 	h.repeatInconclusiveQueries(previousState)
 	h.queryNewlyRequiredPeers(previousState)
-	h.queryLaggingVoters(previousState)
 }
 
 // waitUntilQueryIsNeeded returns false if the host has stopped. The loss of another peer can make this one required at any time.
@@ -274,6 +273,8 @@ func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff, round
 	} else if p.host.fencer == nil && !state.hasUnansweredPeer && !result.mayBecomeInconclusive() {
 		return false
 	}
+	p.isQueryPaused.Store(retryTimer == nil)
+	defer p.isQueryPaused.Store(false)
 	return p.waitForQueryTimer(retryTimer)
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -25,16 +24,20 @@ func (s *checkState) hasRemovedVoter(voters *voterSet) bool {
 	return voters.selfMask != 0 && slices.ContainsFunc(voters.peers, func(p *peer) bool { return p != nil && s.isRemoved(p.nodeID) })
 }
 
+// queryLeaderOfNewerVoters reports whether the invariant suspends the replica, and then requests a query of leaderID.
+func (g *Group) queryLeaderOfNewerVoters(leaderID kv.NodeID) bool {
+	state := g.host.peerCheck.state.Load()
+	if !state.hasUnansweredPeer || !state.hasRemovedVoter(g.getNewestVoters(state, g.voters)) {
+		return false
+	}
+	g.host.getPeer(leaderID).requestQuery()
+	return true
+}
+
 // storeResponse publishes the removed stores of response before response itself, which ends the wait for them.
 func (f *fencer) storeResponse(response *pb.UpdateFencesResponse) {
-	check := &f.host.peerCheck
-	if state := check.state.Load(); len(response.RemovedNodeIds) > len(state.removedNodeIDs) {
+	if check := &f.host.peerCheck; len(response.RemovedNodeIds) > len(check.state.Load().removedNodeIDs) {
 		check.updateState(func(state *checkState) { state.removedNodeIDs = response.RemovedNodeIds })
-		if state.hasUnansweredPeer { // A replica may now need a newer answer.
-			for nodeID := range state.peers {
-				syncutil.SendSignal(f.host.getPeer(nodeID).queryWakeup)
-			}
-		}
 	}
 	f.response.Store(response)
 }

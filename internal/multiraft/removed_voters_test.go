@@ -28,3 +28,20 @@ func TestOldDiskThatListsARemovedStoreWaitsForTheCurrentVoters(t *testing.T) {
 		c.requireWaitForHolder(1, 4)
 	})
 }
+
+// Node 2 awaits the unrelated node 5, and its disk lists the removed node 1. The other voters have joined the cluster after its restart,
+// so its comparison omits them.
+func TestReplicaThatListsARemovedStoreQueriesANewerLeader(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.bootstrapGroup(1, 1, 2, 3)
+		c.nodes[2].crash(simnet.CrashWithResets)
+		c.nodes[5].crash(simnet.CrashWithResets)
+		time.Sleep(time.Second)
+		checkNoError(t, c.changeReplicas(1, 4, 1))
+		c.nodes[1].crash(simnet.CrashWithResets)
+		c.nodes[2].requiredPeerIDs, c.nodes[2].removedPeerIDs = []kv.NodeID{5}, []kv.NodeID{1}
+		c.startNodes(2)
+		c.waitForConvergence(1, 10*time.Second)
+	})
+}

@@ -74,17 +74,11 @@ func (p *peer) listNewerMembershipVersions(state *checkState, result peerResult)
 	return versions
 }
 
-// queryLaggingVoters queries each peer again that has omitted a group whose voters, as reported since previousState, include it.
-func (h *Host) queryLaggingVoters(previousState *checkState) {
-	state := h.peerCheck.state.Load()
-	for groupID, voters := range state.reportedVoters {
-		if !state.hasUnansweredPeer || voters == previousState.reportedVoters[groupID] {
-			continue
-		}
-		for _, p := range voters.peers {
-			if p != nil && state.peers[p.nodeID].ends != nil && state.peers[p.nodeID].ends[groupID] == nil {
-				syncutil.SendSignal(p.queryWakeup)
-			}
+// resumeVoterQueries ends the pause in the queries of the voters of a suspended replica, which may have answered before its suspension.
+func (g *Group) resumeVoterQueries() {
+	for _, p := range g.getNewestVoters(g.host.peerCheck.state.Load(), g.voters).peers {
+		if p != nil && p.isQueryPaused.Load() {
+			syncutil.SendSignal(p.queryWakeup)
 		}
 	}
 }

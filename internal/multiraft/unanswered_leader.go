@@ -45,8 +45,12 @@ func (h *Host) mayAttestUnansweredLeader(view *groupView, term uint64) bool {
 		(view.Term != term || view.LeaderNodeID == 0 || h.queryUnansweredLeader(view.LeaderNodeID))
 }
 
-// requestQuery makes compareLogs query the peer once, even if it is not required.
+// requestQuery makes compareLogs query the peer once, even if it is not required. A peer that is newer than the restart, or is removed,
+// is queried only for its memberships.
 func (p *peer) requestQuery() {
+	if _, isQueried := p.host.peerCheck.state.Load().peers[p.nodeID]; !isQueried && !p.isQueriedLater.Swap(true) {
+		p.host.startGoroutine(p.queryMembershipsOnRequest)
+	}
 	p.hasQueryRequest.Store(true)
 	syncutil.SendSignal(p.queryWakeup)
 }

@@ -75,6 +75,10 @@ func TestPromotionThatCannotFinishChangesNeitherCluster(t *testing.T) {
 func (s *site) stopLastRange() {
 	s.t.Helper()
 	requireSuccess(s.t, s.SplitRange(s.t.Context(), []byte("z")))
+	// Placement would otherwise move the first range to the empty store too.
+	s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+		return simnet.Action{Drop: strings.HasPrefix(from, "meta") && frame.Method == transport.MethodChangeReplicas}
+	})
 	added, err := s.AddNode(testcluster.RoleStore)
 	requireSuccess(s.t, err)
 	findNodeID := s.newScenario().FindNodeID

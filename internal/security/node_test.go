@@ -28,7 +28,7 @@ func replaceAuthority(t *testing.T, directory, newDirectory, name string, reload
 
 func TestNodesAcceptEachOtherAtEachStepOfARotation(t *testing.T) {
 	const host = "db1.example.com"
-	for expectedFailure, newHosts := range map[string][]string{"": {host}, "lacks the advertised host": nil} {
+	for expectedFailure, newHosts := range map[string][]string{"": {host}, "lacks the advertised host": {"db2.example.com"}} {
 		directory := createDirectory(t, host)
 		node, err := LoadNodeCredentials(directory, host)
 		requireSuccess(t, err)

@@ -81,6 +81,10 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 				record.NodeId, record.Address)
 		}
 	}
+	if b.RangeRecovery.GetUnreportedBounds() != nil {
+		b.addProblem("the recovery of epoch %d has no report yet, and stores keep their moved replicas until then: repeat `perkv recover apply`, "+
+			"with a new plan for the same stores if that of this epoch is gone", b.RangeRecovery.StoreEpoch)
+	}
 	b.addIncidents()
 	b.addBackups(l.listBackups(b.current), l.describeRestore(b.current))
 	return nil

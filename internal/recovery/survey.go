@@ -132,7 +132,9 @@ func (r *Ranges) CreatePlan(ctx context.Context, lostIDs []kv.NodeID) (plan *Pla
 func (r *Ranges) checkLostStores(ctx context.Context, status *pb.GetStatusResponse, lostIDs []kv.NodeID) error {
 	return callEach(lostIDs, func(_ int, nodeID kv.NodeID) error {
 		index := slices.IndexFunc(status.Stores, func(store *pb.NodeStatus) bool { return store.NodeId == nodeID })
-		if index < 0 {
+		if index < 0 && status.RangeRecovery.GetUnreportedBounds() != nil { // Meta removes the stores that this recovery has fenced.
+			return nil
+		} else if index < 0 {
 			return fmt.Errorf("%d is not the id of a store of this cluster: `perkv status` lists the ids", nodeID)
 		}
 		store := status.Stores[index]

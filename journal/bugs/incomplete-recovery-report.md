@@ -15,3 +15,6 @@
 `TestReportCoversTheRecordOfTheClients` makes the whole comparison for random losses.
 
 **Cost:** one more request to each range, a flag in rollback effects and records, and four fields in a rebuilt range's descriptor.
+
+An unfinished recovery could also not be replaced: meta had removed its lost stores, and `plan` rejected their ids. It now accepts them, and `status` lists the recovery until it
+has a report (`TestUnfinishedRecoveryIsAProblemUntilANewPlanReports`).

@@ -153,6 +153,22 @@ func TestReportListsTheSpansOfAnUnfinishedRecovery(t *testing.T) {
 	}
 }
 
+// Meta has removed the lost stores when the operator, who no longer has the first plan, names them again.
+func TestUnfinishedRecoveryIsAProblemUntilANewPlanReports(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		_, lost := writeTwoRanges(s)
+		ranges, lostIDs := s.OpenRangeRecovery(), destroyDisks(s, lost...)
+		plan, err := ranges.CreatePlan(s.Context, lostIDs)
+		s.Require(err)
+		interruptPlan(s, ranges, plan, "Waiting")
+		s.WaitForProblem("the recovery of epoch 1 has no report yet")
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.Stores) == 1 })
+		requireSpans(s, s.RecoverRanges(lostIDs...), "-m m-")
+		startNodes(s, lost...)
+	})
+}
+
 // The survivor cannot register, so the plan has only the state of its last flush.
 func TestBoundsOfARestartedSurvivorCoverItsLog(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package revert
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -109,6 +110,9 @@ func (r *reverter) revertChunks(ctx context.Context, chunks [][]group, checkedTS
 	for index, groups := range chunks {
 		transactions.Go(func() (err error) {
 			outcomes[index], err = r.revertChunk(ctx, groups, checkedTS)
+			if len(groups) == 1 && errors.Is(err, client.ErrTooLarge) { // A store's memory limits the locks of a transaction further.
+				outcomes[index], err = group{groups[0].keys, ActionGroupTooLarge}.appendOutcomes(nil), nil
+			}
 			return err
 		})
 	}

@@ -150,6 +150,26 @@ func TestRevertLeavesAGroupThatExceedsOneTransaction(t *testing.T) {
 	})
 }
 
+func TestRevertContinuesAfterAGroupThatExceedsTheLocksOfAStore(t *testing.T) {
+	testtier.RequireIntegration(t)
+	runFixture(t, nil, func(f *fixture) {
+		options := revert.Options{AfterTS: f.executeBatch(setValue("z", "0"))}
+		for transactionIndex := range 60 {
+			operations := []client.Operation{client.AddInt64([]byte("count"), 1)}
+			for index := range 100 {
+				operations = append(operations, setValue(fmt.Sprintf("%02d/%04000d", transactionIndex, index), ""))
+			}
+			f.executeBatch(operations...)
+		}
+		options.UntilTS = f.executeBatch(setValue("z", "1"))
+		lines, err := f.revertWindow(options)
+		f.requireSuccess(err)
+		if !slices.Contains(lines, "count group-too-large") || f.readRows()["z"] != "0" {
+			f.Fatalf("the last outcomes are %q: expected a group that is too large, and a restored z", lines[len(lines)-2:])
+		}
+	})
+}
+
 func TestRevertWithRelativeTimesRepeatsItsFirstWindow(t *testing.T) {
 	const retention = 10 * time.Second
 	runFixture(t, &pb.ClusterSettings{GcRetentionMs: uint64(retention.Milliseconds())}, func(f *fixture) {
@@ -170,6 +190,11 @@ func TestRevertWithRelativeTimesRepeatsItsFirstWindow(t *testing.T) {
 		options.IsDryRun = false
 		revertAndRequire(goodTS, "good")
 		revertAndRequire(badTS, "good") // This window has only the writes of the first run.
+		widened := options
+		widened.EndKey = []byte("z")
+		if _, err := f.revertWindow(widened); err == nil || !strings.Contains(err.Error(), fmt.Sprint("--after ", uint64(goodTS))) {
+			f.Fatalf("another span has the error %v: expected one with the recorded window", err)
+		}
 
 		time.Sleep(5 * retention)
 		laterTS := f.executeBatch(setValue("a", "later"))

@@ -6,5 +6,5 @@
 - **Cause:** the command decided each key by itself.
 - **Fix:** it [groups the window's transactions](../revert.md#whole-transactions), and reverts a group in one transaction or leaves it, with exit code 1. `--allow-partial` is the former behaviour.
 - **Cost:** about twice the time, a read of the window outside the span, and fewer restored keys: beside a live wallet mix, hot wallets connect most transfers to a later write.
-- **Test:** `TestRevertUndoesEachGroupWholeOrNotAtAll`, `TestRevertKeepsTheSumBesideTransfersAndInterruptions`, `TestRevertLeavesAGroupThatExceedsOneTransaction`. The simulation's checker
+- **Test:** `TestRevertUndoesEachGroupWholeOrNotAtAll`, `TestRevertKeepsTheSumBesideTransfersAndInterruptions`, `TestRevertLeavesAGroupThatExceedsOneTransaction`. `TestRevertContinuesAfterAGroupThatExceedsTheLocksOfAStore` covers a tester's find in the first version. The simulation's checker
   rejects a partial revert.

@@ -3,35 +3,37 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"time"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
 // A request can arrive after its caller has repeated it and written new rows, so its arrival does not bound the rows that it may delete.
 // The first call therefore only returns a resume key with the current timestamp, which every later call of the deletion has as its bound.
 //
-// A resume key is resumeKeyPrefix, the bound and the next key. The prefix is above the usual end keys, so a gateway of the previous
-// release rejects the span.
-const (
-	resumeKeyPrefix = "\xff\xff\xff\xffperkv-deletion\x00"
-	boundSize       = 8
-)
+// A resume key is resumeKeyPrefix, the fields of deletionCursor, and padding. A gateway of the previous release takes it for a key, and
+// must reject it: the prefix is above the usual end keys, and without an end key the padding exceeds the limit of a key.
+const resumeKeyPrefix = "\xff\xff\xff\xffperkv-deletion\x00"
 
-func encodeResumeKey(boundTS client.Timestamp, nextKey []byte) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte(resumeKeyPrefix), uint64(boundTS)), nextKey...)
+// deletionCursor is the state of a deletion between two calls.
+type deletionCursor struct {
+	ClusterID string           `json:"cluster"` // A restored or promoted cluster may have the same rows at later timestamps.
+	BoundTS   client.Timestamp `json:"bound"`
+	NextKey   []byte           `json:"key"`
 }
 
-func decodeResumeKey(startKey []byte) (boundTS client.Timestamp, nextKey []byte, isResumeKey bool) {
-	fields, hasPrefix := bytes.CutPrefix(startKey, []byte(resumeKeyPrefix))
-	if !hasPrefix || len(fields) < boundSize {
-		return 0, nil, false
+func (c deletionCursor) encodeResumeKey(isUnbounded bool) []byte {
+	fields, _ := json.Marshal(c) // Every value of these types has an encoding.
+	resumeKey := append([]byte(resumeKeyPrefix), fields...)
+	if isUnbounded {
+		resumeKey = append(resumeKey, bytes.Repeat([]byte(" "), kv.MaxKeySize)...)
 	}
-	return client.Timestamp(binary.BigEndian.Uint64(fields)), fields[boundSize:], true
+	return resumeKey
 }
 
 // DeleteRange stops after the first transaction that ends in the second half of its time, so that a long deletion continues without an error.
@@ -47,27 +49,33 @@ func (s *service) DeleteRange(ctx context.Context, request *pb.DeleteRangeReques
 	if err != nil {
 		return nil, err
 	}
-	boundTS, startKey, isResumeKey := decodeResumeKey(request.StartKey)
+	cursor := deletionCursor{ClusterID: database.GetClusterID(), NextKey: request.StartKey}
+	fields, isResumeKey := bytes.CutPrefix(request.StartKey, []byte(resumeKeyPrefix))
 	if !isResumeKey {
 		snapshot, err := database.OpenSnapshot(ctx)
 		if err != nil {
 			return nil, err
 		}
 		defer snapshot.Close()
-		return &pb.DeleteRangeResponse{ResumeKey: encodeResumeKey(snapshot.GetTimestamp(), request.StartKey)}, nil
+		cursor.BoundTS = snapshot.GetTimestamp()
+		return &pb.DeleteRangeResponse{ResumeKey: cursor.encodeResumeKey(request.IsUnbounded)}, nil
+	}
+	if json.Unmarshal(fields, &cursor) != nil || cursor.ClusterID != database.GetClusterID() {
+		return nil, fmt.Errorf("%w: start_key is not a resume_key of cluster %s: begin the deletion again with its first key",
+			client.ErrInvalidArgument, database.GetClusterID())
 	}
 	deadline, _ := ctx.Deadline() // limitTime has set it.
 	stopTime := deadline.Add(-time.Until(deadline) / 2)
-	ctx, cancel := context.WithCancel(coordinator.WithDeletionBound(ctx, uint64(boundTS)))
+	ctx, cancel := context.WithCancel(coordinator.WithDeletionBound(ctx, uint64(cursor.BoundTS)))
 	defer cancel()
 	response := &pb.DeleteRangeResponse{}
 	err = database.DeleteRange(coordinator.WithDeletionObserver(ctx, func(keyCount int, nextKey []byte) {
 		response.DeletedCount += uint64(keyCount)
 		if nextKey != nil && time.Now().After(stopTime) {
-			response.ResumeKey = encodeResumeKey(boundTS, nextKey)
+			response.ResumeKey = deletionCursor{cursor.ClusterID, cursor.BoundTS, nextKey}.encodeResumeKey(request.IsUnbounded)
 			cancel()
 		}
-	}), startKey, request.EndKey)
+	}), cursor.NextKey, request.EndKey)
 	if err == nil {
 		response.ResumeKey = nil
 	} else if response.ResumeKey == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -83,12 +84,11 @@ func (c *nodeDeclareLostCommand) declareNodesLost(ctx context.Context, session *
 
 // selectStores returns the down stores that the flags select, or an error that says why there is none.
 func (c *nodeDeclareLostCommand) selectStores(stores []admin.Node) (selected []admin.Node, err error) {
-	var zones []string
-	selectedZone := kv.NormalizeZone(c.Zone)
+	spellings, selectedZone := map[string]string{}, kv.NormalizeZone(c.Zone)
 	for _, store := range stores {
 		zone := kv.NormalizeZone(store.Zone)
-		if zone != "" && !slices.Contains(zones, zone) {
-			zones = append(zones, zone)
+		if zone != "" {
+			spellings[zone] = store.Zone
 		}
 		isDown := !store.IsLive && store.State != admin.StateUnreachable
 		if isDown && (c.AllAwaited && store.IsAwaited || !c.AllAwaited && zone != "" && zone == selectedZone) {
@@ -100,10 +100,10 @@ func (c *nodeDeclareLostCommand) selectStores(stores []admin.Node) (selected []a
 		return selected, nil
 	case c.AllAwaited:
 		return nil, errors.New("no node waits for one that is down, so none was declared lost: see `perkv status`")
-	case len(zones) == 0:
+	case len(spellings) == 0:
 		return nil, fmt.Errorf("--zone is %q, but no store has a zone: name one node, or use --all-awaited", c.Zone)
-	case !slices.Contains(zones, selectedZone):
-		return nil, fmt.Errorf("--zone is %q: expected one of %s", c.Zone, strings.Join(slices.Sorted(slices.Values(zones)), ", "))
+	case spellings[selectedZone] == "":
+		return nil, fmt.Errorf("--zone is %q: expected one of %s", c.Zone, strings.Join(slices.Sorted(maps.Values(spellings)), ", "))
 	}
 	return nil, fmt.Errorf("no store of the zone %q is down: stop its stores, and wait until `perkv status` lists them as down", c.Zone)
 }

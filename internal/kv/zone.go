@@ -5,9 +5,22 @@ import (
 	"unicode"
 )
 
-// NormalizeZone returns the form in which zones are compared: the runs of letters and digits, in lowercase and joined by hyphens. Another
-// spelling of a zone would otherwise count as a further failure domain, and let one real zone hold a majority.
+// NormalizeZone returns the form in which zones are compared: the letters and digits in lowercase, with a hyphen only where two numbers
+// were separated. Another spelling of a zone would otherwise count as a further failure domain, and let one real zone hold a majority.
 func NormalizeZone(zone string) string {
-	isSeparator := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
-	return strings.Join(strings.FieldsFunc(strings.ToLower(zone), isSeparator), "-")
+	var normalized strings.Builder
+	isAfterDigit, isSeparated := false, false
+	for _, character := range strings.ToLower(zone) {
+		isDigit := unicode.IsDigit(character)
+		if !isDigit && !unicode.IsLetter(character) {
+			isSeparated = true
+			continue
+		}
+		if isDigit && isAfterDigit && isSeparated {
+			normalized.WriteByte('-')
+		}
+		normalized.WriteRune(character)
+		isAfterDigit, isSeparated = isDigit, false
+	}
+	return normalized.String()
 }

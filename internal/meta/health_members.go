@@ -163,7 +163,7 @@ func (m *member) collectMemberMeasurements(ctx context.Context) (measurements he
 	}
 	reports[m.nodeID] = m.createHealthReport()
 	getEndpoint := func(nodeID kv.NodeID) health.Endpoint {
-		return health.Endpoint{ID: nodeID, Zone: current.GetNode(nodeID).GetZone()}
+		return health.Endpoint{ID: nodeID, Zone: kv.NormalizeZone(current.GetNode(nodeID).GetZone())}
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(reports)) {
 		measurements.Nodes = append(measurements.Nodes, health.DecodeNode(nodeID, reports[nodeID]))

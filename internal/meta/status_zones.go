@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -47,12 +48,14 @@ func listZoneProblems(current state.State) (problems []string) {
 	return problems
 }
 
-// groupByZone returns the ids of the active records, in their order, by zone.
+// groupByZone returns the ids of the active records, in their order, by the first spelling of their zone.
 func groupByZone(records iter.Seq[*pb.NodeRecord]) map[string][]kv.NodeID {
-	nodeIDs := map[string][]kv.NodeID{}
+	nodeIDs, spellings := map[string][]kv.NodeID{}, map[string]string{}
 	for record := range records {
 		if record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE {
-			zone := kv.NormalizeZone(record.Zone)
+			normalized := kv.NormalizeZone(record.Zone)
+			zone := cmp.Or(spellings[normalized], record.Zone)
+			spellings[normalized] = zone
 			nodeIDs[zone] = append(nodeIDs[zone], record.NodeId)
 		}
 	}

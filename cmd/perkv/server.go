@@ -100,7 +100,7 @@ func runServer[Server server](
 			return configurationError{err}
 		}
 		config.ServerTLS, config.ClientTLS, config.GetReloadFailure = credentials.Server, credentials.Client, credentials.GetReloadFailure
-		go credentials.WatchFiles(ctx)
+		go security.WatchFiles(ctx, credentials.Server)
 	}
 	if flags.PIDFile != "" {
 		pidFile, err := process.LockPIDFile(flags.PIDFile, pidFileTimeout)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -59,6 +60,9 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 		if environment.serverTLS, environment.clientTLS, err = security.LoadServiceConfigs(f.CertsDirectory); err != nil {
 			return configurationError{err}
 		}
+		watchContext, stopWatch := context.WithCancel(context.Background())
+		defer stopWatch()
+		go security.WatchFiles(watchContext, environment.serverTLS)
 		defer startExpiryWarnings(environment.serverTLS, f.CertsDirectory, environment.logger)()
 	}
 	descriptors, err := process.GetDescriptorBudget()

@@ -26,10 +26,11 @@ func LoadNodeCredentials(directory string, advertisedHosts ...string) (*NodeCred
 	return &NodeCredentials{newServerConfig(loader), newClientConfig(loader), loader}, nil
 }
 
-// WatchFiles reloads the files until ctx ends, so that GetReloadFailure is current without any handshake.
-func (c *NodeCredentials) WatchFiles(ctx context.Context) {
+// WatchFiles reloads the files of serverConfig, a result of this package, until ctx ends. A failure is then logged and reported without
+// any handshake, which an established cluster or gateway may not have until the next step of a rotation cuts it off.
+func WatchFiles(ctx context.Context, serverConfig *tls.Config) {
 	for retry.Sleep(ctx, reloadInterval) == nil {
-		c.loader.getCredentials()
+		_, _ = serverConfig.GetCertificate(&tls.ClientHelloInfo{}) // It falls back to the last valid files.
 	}
 }
 

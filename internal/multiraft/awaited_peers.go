@@ -9,7 +9,8 @@ import (
 
 // A restarted node cannot tell a new replica from one that its disk has lost. A learner acknowledges entries, but its promotion
 // suspends it if its node awaits one of the voters. Heartbeats therefore list the awaited peers, and a leader proposes no promotion
-// after which the group would need such a replica for its quorum.
+// after which the group would need such a replica for its quorum. A change also suspends the restarted voters that already serve, if it
+// makes them and the voters that they await a majority.
 
 // awaitedPeers is what one incarnation of a peer has last reported.
 type awaitedPeers struct {
@@ -41,7 +42,31 @@ func (f *follower) findAwaitedVoter(voters *voterSet) (nodeID kv.NodeID, isKnown
 	return 0, true
 }
 
-// checkPromotion returns an error if voters have a reachable quorum only with a learner that awaits one of them.
+// getWaitingMasks returns the voters whose nodes await another of voters, and those that they await.
+func (g *Group) getWaitingMasks(voters *voterSet) (waitingMask, awaitedMask uint64) {
+	for index, p := range voters.peers {
+		var nodeIDs []kv.NodeID
+		if p == nil {
+			nodeIDs = g.host.peerCheck.state.Load().awaitedNodeIDs
+		} else if awaited := p.awaitedPeers.Load(); awaited != nil {
+			nodeIDs = awaited.nodeIDs
+		}
+		for awaitedIndex, replicaID := range voters.replicaIDs {
+			if slices.Contains(nodeIDs, kv.GetNodeID(replicaID)) {
+				waitingMask, awaitedMask = waitingMask|1<<index, awaitedMask|1<<awaitedIndex
+			}
+		}
+	}
+	return waitingMask, awaitedMask
+}
+
+// needsSuspendedMajority reports whether voters have a reachable quorum only with waiting voters that form a majority with awaited ones.
+func (g *Group) needsSuspendedMajority(voters *voterSet) bool {
+	waitingMask, awaitedMask := g.getWaitingMasks(voters)
+	return voters.hasAnyMajority(waitingMask|awaitedMask) && !voters.hasQuorum(voters.getReachableMask()&^waitingMask)
+}
+
+// checkPromotion returns an error if voters have a reachable quorum only with replicas that the change to them may suspend.
 func (g *Group) checkPromotion(voters *voterSet) error {
 	for index, replicaID := range voters.replicaIDs {
 		if f := g.findFollower(replicaID); f != nil {
@@ -50,6 +75,10 @@ func (g *Group) checkPromotion(voters *voterSet) error {
 					"restarted node_id=%d waits for the voter on node_id=%d", g.id, f.peer.nodeID, awaitedID)
 			}
 		}
+	}
+	if g.needsSuspendedMajority(voters) && !g.needsSuspendedMajority(g.voters) {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the change would leave group_id=%d without a live quorum, because restarted "+
+			"voters would form a majority with a voter that they wait for", g.id)
 	}
 	return nil
 }

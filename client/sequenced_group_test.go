@@ -2,12 +2,16 @@ package client_test
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -57,6 +61,32 @@ func TestGroupDoesNotLockTheRowOfAnEarlierAttempt(t *testing.T) {
 		f.requireSequence(wallet, "first", "second")
 		if count := prewriteCount.Load(); count != 1 {
 			f.Errorf("prewrite_count=%d with key=%q: expected only that of the first attempt", count, firstRowKey)
+		}
+	})
+}
+
+// Every group of the payer consumes its counter, so its batches that wait for the busy merchant soon count as bypassed.
+func TestBatchesOfAHotPayerShareTheTurnsOfAHotMerchant(t *testing.T) {
+	testtier.RequireIntegration(t)
+	runWithDefaults(t, func(f *fixture) {
+		const workerCount, maxLatency = 120, 500 * time.Millisecond
+		f.separateLeaders("a", "q")
+		f.cluster.Network.SetDefaultLink(simnet.Link{Latency: 2 * time.Millisecond, Jitter: time.Millisecond})
+		var nextID atomic.Int64
+		transfer := func(workerIndex int) error {
+			payer, payee := "a/cashback", "q/merchant"
+			switch workerIndex % 3 {
+			case 0:
+				payer = fmt.Sprint("j/customer", nextID.Add(1))
+			case 1:
+				payee = fmt.Sprint("j/shop", nextID.Add(1)%64)
+			}
+			time.Sleep(rand.N(40 * time.Millisecond))
+			_, err := f.client.ExecuteBatch(f.ctx, slices.Concat(newPosting(payer, -1, "debit", 0), newPosting(payee, 1, "credit", 2))...)
+			return err
+		}
+		if load := f.runLoad(workerCount, 2*time.Second, transfer); load.maxLatency > maxLatency {
+			f.Errorf("max_latency=%v of virtual time: expected at most %v", load.maxLatency, maxLatency)
 		}
 	})
 }

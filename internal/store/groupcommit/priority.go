@@ -110,10 +110,11 @@ func (h *home) getRequestedPriority(key []byte) (priority kv.Timestamp, isReques
 	return c.priority, c.isRequested()
 }
 
-// mayJoinGroup reports whether m is ready, and consumes no claim that is kept for an older member.
+// mayJoinGroup reports whether m is ready, and consumes no claim that is kept for an older member. Once that member is ready too, they
+// share its group. It would otherwise use the turn of a busy key alone, as would each of the others after it.
 func (h *home) mayJoinGroup(m *member) bool {
 	if protected := h.protectedMember; protected != nil && protected.priority < m.priority &&
-		slices.ContainsFunc(m.claims, func(c *claim) bool { return c != nil && c.isProtected }) {
+		slices.ContainsFunc(m.claims, func(c *claim) bool { return c != nil && c.isProtected }) && !protected.isReady() {
 		return false
 	}
 	return m.isReady()

@@ -196,7 +196,7 @@ func (s *store) measureRanges() {
 	splitRate := getSplitLoad()
 	for view := range s.replicas.listViews() {
 		isLoadChanged, splitKey := view.load.finishInterval(elapsed, splitRate, &s.ranks)
-		if !view.isReady() {
+		if !view.leadership.IsServing { // A range that receives loads is suspended most of the time.
 			continue
 		}
 		if splitKey != nil && kv.ValidateKey(splitKey) == nil {

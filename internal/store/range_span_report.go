@@ -41,31 +41,41 @@ func (r *spanReport) takePage() (questionID uint64, page []*pb.KeySpan, hasMore 
 	return r.questionID, page, r.spans != nil
 }
 
-// listConfirmedSpans confirms the leadership of each led range, then calls isSelected for it, and returns the union
-// of the selected ranges. It also returns the first error, which does not affect the result for other ranges.
-func (s *store) listConfirmedSpans(isSelected func(*rangeView) (bool, error)) ([]*pb.KeySpan, error) {
-	var mutex sync.Mutex
-	var spans []*pb.KeySpan
+// visitLedRanges calls visit concurrently for each range that this store leads, and returns the first error.
+func (s *store) visitLedRanges(visit func(*replica) error) error {
 	var ranges errgroup.Group
 	ranges.SetLimit(maxParallelRanges)
 	for view := range s.replicas.listViews() {
-		if !view.isReady() {
-			continue
+		if view.leadership.IsServing {
+			ranges.Go(func() error { return visit(view.replica) })
 		}
-		ranges.Go(func() error {
-			if err := view.confirmLeadership(); err != nil {
-				return err
-			}
-			isIncluded, err := isSelected(view)
-			if isIncluded && view.isCurrent() {
-				mutex.Lock()
-				spans = append(spans, &pb.KeySpan{StartKey: view.descriptor.StartKey, EndKey: view.descriptor.EndKey})
-				mutex.Unlock()
-			}
-			return err
-		})
 	}
-	err := ranges.Wait()
+	return ranges.Wait()
+}
+
+// listConfirmedSpans confirms the leadership of each led range, then calls isSelected for it, and returns the union
+// of the selected ranges. It also returns the first error, which does not affect the result for other ranges.
+// It excludes suspensions meanwhile, because steady loads would invalidate the view in every call.
+func (s *store) listConfirmedSpans(isSelected func(*rangeView) bool) ([]*pb.KeySpan, error) {
+	var mutex sync.Mutex
+	var spans []*pb.KeySpan
+	err := s.visitLedRanges(func(r *replica) error {
+		if err := r.suspensionMutex.LockWithContext(s.ctx); err != nil {
+			return err
+		}
+		defer r.suspensionMutex.Unlock()
+		view := r.view.Load()
+		if !view.isReady() {
+			return nil
+		}
+		err := view.confirmLeadership()
+		if err == nil && isSelected(view) && view.isCurrent() {
+			mutex.Lock()
+			spans = append(spans, &pb.KeySpan{StartKey: view.descriptor.StartKey, EndKey: view.descriptor.EndKey})
+			mutex.Unlock()
+		}
+		return err
+	})
 	return mergeSpans(spans), err
 }
 
@@ -80,10 +90,10 @@ func (s *store) answerRemovalCheck() {
 			return
 		}
 	}
-	spans, err := s.listConfirmedSpans(func(view *rangeView) (bool, error) {
+	spans, err := s.listConfirmedSpans(func(view *rangeView) bool {
 		return !slices.ContainsFunc(check.NodeIds, func(nodeID kv.NodeID) bool {
 			return kv.FindReplica(view.descriptor.Membership, nodeID) != 0
-		}), nil
+		})
 	})
 	if err != nil {
 		s.logger.Debug("some ranges did not answer a removal check", "node_ids", check.NodeIds, "error", err)

@@ -33,7 +33,7 @@ func (s *store) serveSplitRange(ctx context.Context, request *pb.SplitRangeReque
 			return err
 		}
 		firstIndex := max(len(keys)-maxSplitKeyCount, 0)
-		if err := view.splitRange(keys[firstIndex:]); err == nil {
+		if err := view.splitRange(ctx, keys[firstIndex:]); err == nil {
 			keys = keys[:firstIndex]
 		} else if !errors.Is(err, errViewChanged) {
 			return err
@@ -43,7 +43,7 @@ func (s *store) serveSplitRange(ctx context.Context, request *pb.SplitRangeReque
 }
 
 // splitRange makes each of keys, which are distinct, ascending and inside the range, the start of a range.
-func (v *rangeView) splitRange(keys [][]byte) error {
+func (v *rangeView) splitRange(ctx context.Context, keys [][]byte) error {
 	if bytes.Equal(keys[0], v.descriptor.StartKey) {
 		keys = keys[1:]
 	}
@@ -61,24 +61,26 @@ func (v *rangeView) splitRange(keys [][]byte) error {
 
 	// Followers can apply the split, elect a leader for a new range and accept writes there before this replica has
 	// applied it, so requests wait from now on.
-	return v.suspendRequests(func() error { return v.proposeMessage(commandSplit, command) })
+	return v.suspendRequests(ctx, keys[len(keys)-1], func(view *rangeView) error { return view.proposeMessage(commandSplit, command) })
 }
 
-// suspendRequests invalidates the running requests of the replica, and makes new ones wait until run has returned.
-// It returns errViewChanged if they are already suspended.
-func (r *replica) suspendRequests(run func() error) error {
-	resumed, isOwner := make(chan struct{}), false
-	r.updateView(func(view *rangeView) {
-		if isOwner = view.resumed == nil; isOwner {
-			view.resumed = resumed
-		}
-	})
-	if !isOwner {
+// suspendRequests waits for the earlier suspensions of the replica, invalidates its running requests, and makes new ones wait until run
+// has returned. It passes run the view that precedes the suspension, because each load raises the range version. It returns
+// errViewChanged unless that view is serving and contains lastKey.
+func (r *replica) suspendRequests(ctx context.Context, lastKey []byte, run func(*rangeView) error) error {
+	if r.suspensionMutex.LockWithContext(ctx) != nil {
+		return r.store.newInterruptedError()
+	}
+	defer r.suspensionMutex.Unlock()
+	current := r.view.Load()
+	if !current.leadership.IsServing || !kv.ContainsKey(current.descriptor, lastKey) {
 		return errViewChanged
 	}
+	resumed := make(chan struct{})
+	r.updateView(func(view *rangeView) { view.resumed = resumed })
 	defer close(resumed)
 	defer r.updateView(func(view *rangeView) { view.resumed, view.resumeTime = nil, time.Now() })
-	return run()
+	return run(current)
 }
 
 // splitDescriptor returns the descriptors into which command divides parent.
@@ -131,7 +133,7 @@ func (v *rangeView) startSplit(reason string, findKey func() ([]byte, error)) {
 		if v.store.checkEngineError(err) != nil || key == nil || !kv.ContainsKey(v.descriptor, key) {
 			return
 		}
-		if err := v.splitRange([][]byte{key}); err != nil {
+		if err := v.splitRange(v.store.ctx, [][]byte{key}); err != nil {
 			v.requestSizeEstimate()
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -26,6 +27,9 @@ type replica struct {
 	viewMutex sync.Mutex // Serializes changes of view.
 	view      atomic.Pointer[rangeView]
 	voterList atomic.Pointer[voterList] // See getVoterList.
+
+	// suspensionMutex is held during a suspension, or to exclude one. A load acquires loadMutex first, so a split waits for at most one load.
+	suspensionMutex, loadMutex syncutil.IOMutex
 
 	// Owned by the group's event loop.
 	appliedIndex, appliedTerm uint64
@@ -57,6 +61,7 @@ func (s *store) newReplica(columns *mvcc.Range) *replica {
 	state := columns.GetLoadedState()
 	r := &replica{
 		store: s, startKey: state.Range.StartKey, columns: columns,
+		suspensionMutex: syncutil.NewIOMutex(), loadMutex: syncutil.NewIOMutex(),
 		appliedIndex: state.AppliedIndex, appliedTerm: state.AppliedTerm, idleMarkTS: state.IdleMarkTs,
 	}
 	r.requestSizeEstimate()

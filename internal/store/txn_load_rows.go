@@ -46,24 +46,12 @@ func (s *store) serveLoadRows(ctx context.Context, request *pb.LoadRowsRequest, 
 	s.writePauses.delayLoad(summary.FirstKey, summary.LastKey)
 	load := rowLoad{request: request, rows: request.Rows, lastKey: summary.LastKey}
 	for len(load.rows) > 0 {
-		if _, err := s.fetchTimestamp(); err != nil { // Without the oracle, a suspension would only block reads.
-			return err
-		}
 		firstKey, _, _ := kv.CutRow(load.rows)
 		view, err := s.findLeader(ctx, firstKey, load.lastKey)
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(view.checkRestoreWrite(request.IsRestore), s.admitWrite(view, len(load.rows))); err != nil {
-			return err
-		}
-		if delay := minServingTime + s.GetExpectedLockTime() - time.Since(view.resumeTime); delay > 0 {
-			if retry.Sleep(ctx, delay) != nil {
-				return s.newInterruptedError()
-			}
-			continue
-		}
-		err = view.suspendRequests(func() error { return view.ingestRows(&load) })
+		err = view.loadNextPart(ctx, &load)
 		if errors.Is(err, errLockFound) {
 			// The load holds no lock, so it may wait for a transaction of any age.
 			err = view.settleLockForWrite(ctx, load.lock, load.listLockedKeys(view), math.MaxUint64,
@@ -74,6 +62,29 @@ func (s *store) serveLoadRows(ctx context.Context, request *pb.LoadRowsRequest, 
 		}
 	}
 	return nil
+}
+
+// loadNextPart waits for the loads that have arrived earlier, and then loads a prefix of load.rows.
+func (r *replica) loadNextPart(ctx context.Context, load *rowLoad) error {
+	s := r.store
+	if r.loadMutex.LockWithContext(ctx) != nil {
+		return s.newInterruptedError()
+	}
+	defer r.loadMutex.Unlock()
+	view := r.view.Load()
+	if !view.leadership.IsServing || !kv.ContainsKey(view.descriptor, load.lastKey) {
+		return errViewChanged
+	}
+	if err := cmp.Or(view.checkRestoreWrite(load.request.IsRestore), s.admitWrite(view, len(load.rows))); err != nil {
+		return err
+	}
+	if retry.Sleep(ctx, minServingTime+s.GetExpectedLockTime()-time.Since(view.resumeTime)) != nil {
+		return s.newInterruptedError()
+	}
+	if _, err := s.fetchTimestamp(); err != nil { // Without the oracle, a suspension would only block reads.
+		return err
+	}
+	return r.suspendRequests(ctx, load.lastKey, func(view *rangeView) error { return view.ingestRows(load) })
 }
 
 // listLockedKeys returns keys that the transaction of l.lock has locked in the range, so that they settle together.

@@ -64,11 +64,9 @@ func (s *store) settleOldLocks() {
 		return
 	}
 	isOld := func(lock *mvcc.Lock) bool { return lock.StartTS < safePoint }
-	spans, err := s.listConfirmedSpans(func(view *rangeView) (bool, error) {
-		err := view.settleSelectedLocks(isOld, statusQuery{isForced: true})
-		return len(view.columns.ListLocks(1, isOld)) == 0, err
-	})
-	if err != nil {
+	resolutionErr := s.visitLedRanges(func(r *replica) error { return r.view.Load().settleSelectedLocks(isOld, statusQuery{isForced: true}) })
+	spans, confirmationErr := s.listConfirmedSpans(func(view *rangeView) bool { return len(view.columns.ListLocks(1, isOld)) == 0 })
+	if err := cmp.Or(resolutionErr, confirmationErr); err != nil {
 		s.logger.Debug("some old locks are not settled", "safe_point", safePoint, "error", err)
 	}
 	s.reporter.settledSpans.setSpans(safePoint, spans)

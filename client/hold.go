@@ -36,9 +36,6 @@ const (
 	retentionPollInterval = time.Second
 )
 
-// maxHoldLead bounds the time by which a hold may precede its timestamp. It rejects a Unix time in nanoseconds.
-const maxHoldLead = 366 * 24 * time.Hour
-
 // CreateHold keeps ts readable for ttl, even if this process exits. ts may be a future time, such as the next midnight; ttl then
 // starts at ts. Calling it again with the same name replaces the hold. A ts below the GC safe point yields ErrSnapshotTooOld, and one
 // over 366 days ahead of the oracle ErrFutureTimestamp.
@@ -57,14 +54,14 @@ func (c *Client) CreateHold(ctx context.Context, name string, ts Timestamp, ttl 
 	if err != nil {
 		return convertError(err)
 	}
-	lead := max(ts.GetTime().Sub(kv.GetTime(currentTS)), 0)
-	if lead > maxHoldLead {
+	if ts.GetTime().Sub(kv.GetTime(currentTS)) > kv.MaxHoldLead {
 		return newError(ErrFutureTimestamp, "timestamp %d (%s) is over 366 days ahead of the oracle: expected Unix milliseconds << 18",
 			ts, ts.GetTime().UTC().Format(time.RFC3339))
 	}
 	if err := c.validatePastTimestamp(ctx, min(ts, Timestamp(currentTS))); err != nil {
 		return convertError(err)
 	}
+	lead := kv.GetHoldLead(kv.Timestamp(ts), currentTS)
 	return convertError(setHold(ctx, c.connection.Meta, holdID{name: name}, kv.Timestamp(ts), lead+min(ttl, math.MaxInt64-lead)))
 }
 

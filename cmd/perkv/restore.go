@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/kv"
@@ -41,6 +42,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options.ChangesTarget = c.ChangeTarget
+	if err := c.checkRelativeTime(ctx, options); err != nil {
+		return err
+	}
 	startTime, restoreOptions := time.Now(), backup.RestoreOptions{Options: options, TargetTS: kv.Timestamp(c.At.value)}
 	switch {
 	case c.List:
@@ -66,6 +70,18 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		return c.printSummary("Restored", summary, startTime)
 	})
+}
+
+// checkRelativeTime rejects a relative --at if the backup's timestamps are ahead of the local clock.
+func (c *restoreCommand) checkRelativeTime(ctx context.Context, options backup.Options) error {
+	if c.At.relativeText == "" {
+		return nil
+	}
+	listing, err := backup.ListBackup(ctx, options)
+	if err != nil || len(listing.Windows) == 0 {
+		return err
+	}
+	return c.At.checkOracleLead(client.Timestamp(listing.Windows[len(listing.Windows)-1].LastTS))
 }
 
 // formatRemedy names the resolved time, because a repetition would resolve a relative --at to a later one.

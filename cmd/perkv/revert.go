@@ -54,7 +54,7 @@ func (c *revertCommand) Run(ctx context.Context) error {
 	}
 	summary, output := revertSummary{IsDryRun: c.DryRun}, bufio.NewWriterSize(os.Stdout, 64<<10)
 	options := revert.Options{
-		StartKey: start, EndKey: end, AfterTS: c.After.value, UntilTS: c.Until.value, ReportRepetition: printRepetition,
+		StartKey: start, EndKey: end, ReportRepetition: printRepetition,
 		AllowsPartialTransactions: c.AllowPartial, IsDryRun: c.DryRun, RetryTimeout: c.RetryTimeout,
 		ReportOutcomes: func(outcomes []revert.Outcome) error {
 			for _, outcome := range outcomes {
@@ -67,7 +67,17 @@ func (c *revertCommand) Run(ctx context.Context) error {
 	if c.After.relativeText != "" || c.Until.relativeText != "" {
 		options.RelativeWindow = c.After.describeArgument() + "," + c.Until.describeArgument()
 	}
-	err = c.runSession(ctx, func(session *admin.Session) error { return revert.RevertWindow(ctx, session, options) })
+	err = c.runSession(ctx, func(session *admin.Session) error {
+		resolveContext, cancel := context.WithTimeout(ctx, c.RetryTimeout)
+		defer cancel()
+		if err := resolveRelativeTimes(resolveContext, session.Client, &c.After, &c.Until); errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("%w (%v)", revert.ErrNoProgress, err)
+		} else if err != nil {
+			return err
+		}
+		options.AfterTS, options.UntilTS = c.After.value, c.Until.value
+		return revert.RevertWindow(ctx, session, options)
+	})
 	switch {
 	case errors.Is(err, revert.ErrNoProgress):
 		return fmt.Errorf("%w within --retry-timeout (%s): check `perkv status`, and run the same command again to continue", err, c.RetryTimeout)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta"
 )
 
@@ -53,6 +54,9 @@ func (c *snapshotHoldCommand) Run(ctx context.Context) error {
 		}
 		ts := client.Timestamp(currentTS)
 		if c.At.isSet {
+			if err := c.At.adjustToOracle(ts); err != nil {
+				return err
+			}
 			ts = c.At.value
 		}
 		existing, _, err := findHold(ctx, session, c.Name)
@@ -66,7 +70,7 @@ func (c *snapshotHoldCommand) Run(ctx context.Context) error {
 		if err := session.Client.CreateHold(ctx, string(c.Name), ts, c.TTL); err != nil {
 			return err
 		}
-		lead := max(ts.GetTime().Sub(client.Timestamp(currentTS).GetTime()), 0)
+		lead := kv.GetHoldLead(kv.Timestamp(ts), currentTS)
 		hold := admin.Hold{Name: string(c.Name), Timestamp: uint64(ts), RemainingTTLMS: uint64(lead.Milliseconds() + c.TTL.Milliseconds())}
 		return c.printLine(hold, "%d", ts)
 	})

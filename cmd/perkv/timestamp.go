@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 	"github.com/perkv/perkv/client"
 )
+
+// maxOracleLead exceeds the error of any synchronized clock.
+const maxOracleLead = 10 * time.Second
 
 var (
 	// numericTimestampPattern matches a timestamp, also with the time that the commands print after it.
@@ -83,9 +87,55 @@ func parseTimestamp(text string, currentTime time.Time) (client.Timestamp, error
 	return 0, fmt.Errorf(`got %q: expected a timestamp or a time such as 2030-01-31T00:00:00Z, "2030-01-31 14:30 +01:00" or "10m ago"`, text)
 }
 
-func (f timestampFlag) openSnapshot(ctx context.Context, database *client.Client) (*client.Snapshot, error) {
-	if f.isSet {
-		return database.OpenSnapshotAt(ctx, f.value)
+// checkOracleLead rejects a relative time if oracleTS, which the oracle has issued, is far ahead of the local clock. Timestamps then
+// do not show when a commit was made.
+func (f timestampFlag) checkOracleLead(oracleTS client.Timestamp) error {
+	if lead := time.Until(oracleTS.GetTime()); f.relativeText != "" && lead > maxOracleLead {
+		return fmt.Errorf("cannot resolve %q, because the cluster's timestamps are %s ahead of this machine's clock: expected a timestamp, "+
+			"such as that of a commit", f.relativeText, lead.Round(time.Second))
 	}
-	return database.OpenSnapshot(ctx)
+	return nil
+}
+
+// adjustToOracle moves a relative time by the lead of currentTS, a new timestamp, over the local clock. It would otherwise precede
+// the commits that it is meant to include.
+func (f *timestampFlag) adjustToOracle(currentTS client.Timestamp) error {
+	lead := time.Until(currentTS.GetTime())
+	switch {
+	case f.relativeText == "" || lead <= 0:
+		return nil
+	case strings.EqualFold(f.relativeText, "now"):
+		f.value = currentTS
+		return nil
+	}
+	f.value = client.NewTimestamp(f.value.GetTime().Add(lead))
+	return f.checkOracleLead(currentTS)
+}
+
+// resolveRelativeTimes calls adjustToOracle for each of flags. It sends no request unless one of them is relative.
+func resolveRelativeTimes(ctx context.Context, database *client.Client, flags ...*timestampFlag) error {
+	if !slices.ContainsFunc(flags, func(flag *timestampFlag) bool { return flag.relativeText != "" }) {
+		return nil
+	}
+	snapshot, err := database.OpenSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	for _, flag := range flags {
+		if err := flag.adjustToOracle(snapshot.GetTimestamp()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f timestampFlag) openSnapshot(ctx context.Context, database *client.Client) (*client.Snapshot, error) {
+	if !f.isSet {
+		return database.OpenSnapshot(ctx)
+	}
+	if err := resolveRelativeTimes(ctx, database, &f); err != nil {
+		return nil, err
+	}
+	return database.OpenSnapshotAt(ctx, f.value)
 }

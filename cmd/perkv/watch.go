@@ -50,6 +50,9 @@ func (c *watchCommand) Run(ctx context.Context) error {
 		return errors.New("--after or --until is 0, which predates the cluster: omit --after to start now, and --until for no end")
 	}
 	return c.runRetryingSession(ctx, c.Timeout, func(session *admin.Session) error {
+		if err := resolveRelativeTimes(ctx, session.Client, &c.After, &c.Until); err != nil {
+			return err
+		}
 		err := c.printChanges(ctx, session.Client)
 		switch {
 		case err == nil || ctx.Err() == nil:

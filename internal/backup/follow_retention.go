@@ -35,7 +35,7 @@ func (u *uploader) measureBaseAge(ctx context.Context, baseTS kv.Timestamp, upti
 	return time.Duration(uptimeMs-record.UptimeMs) * time.Millisecond, err == nil, err
 }
 
-// isBaseDue also consults the uptime, because an oracle that is ahead of its clock stands still.
+// isBaseDue also consults the uptime, because an oracle that is ahead of its clock advances at half speed.
 func (u *uploader) isBaseDue(ctx context.Context) (bool, error) {
 	var baseTS, cursorTS kv.Timestamp
 	if u.updateState(func() { baseTS, cursorTS = u.baseTS, u.cursorTS }); baseTS == 0 || kv.GetTime(cursorTS).Sub(kv.GetTime(baseTS)) >= u.FullInterval {

@@ -37,7 +37,7 @@ func TestJumpOfTheOracleExpiresNothingAndStopsNoBase(t *testing.T) {
 		}
 		request := &pb.AdvanceOracleRequest{MinimumTs: kv.NewTimestamp(time.Now().Add(3 * f.options.Retention))}
 		requireSuccess(f.t, f.source.session.Meta.Call(f.t.Context(), transport.MethodAdvanceOracle, request, &pb.Empty{}))
-		for range 3 { // The oracle now stands still.
+		for range 3 { // The oracle is now ahead of its clock.
 			f.waitForLaterBase()
 		}
 		f.requireRestore(firstTS)

@@ -57,7 +57,7 @@ func (l *leader) checkBackupReport(runTS kv.Timestamp, size int) error {
 	return nil
 }
 
-// computeLagMs returns the age of ts, which may be 0. An oracle that is ahead of its clock stands still, so the age is at least the
+// computeLagMs returns the age of ts, which may be 0. An oracle that is ahead of its clock advances at half speed, so the age is at least the
 // uptime since ts last rose.
 func (l *leader) computeLagMs(ts kv.Timestamp, progressUptimeMs uint64) uint64 {
 	uptimeMs := l.clock.readUptimeMs()

@@ -93,7 +93,7 @@ func startLeader(m *member, term uint64) *leader {
 	l.directive.Store(&directive{message: &pb.OracleDirective{Term: term}})
 	var ctx context.Context
 	ctx, l.stop = context.WithCancel(m.ctx)
-	if delay := l.oracle.PauseRequests(); delay > 0 {
+	if delay := l.oracle.PauseRequests(m.machine.leaderClock.estimateTime()); delay > 0 {
 		m.goroutines.Go(func() {
 			_ = retry.Sleep(ctx, delay) // If the term has ended, the queued requests fail their confirmation.
 			l.oracle.ResumeRequests()

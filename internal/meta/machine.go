@@ -37,6 +37,7 @@ type machine struct {
 	group         atomic.Pointer[multiraft.Group]
 	applied       atomic.Pointer[pb.MetaState]
 	checkpoint    atomic.Pointer[pb.MetaState] // What the state file holds after the next Flush.
+	leaderClock   leaderClock
 	// written holds the content of the state file. Receiving from it locks the file, and sending unlocks it.
 	written chan *pb.MetaState
 }
@@ -63,6 +64,9 @@ func (m *machine) ApplyCommands(index, term uint64, commands []multiraft.Command
 			return fmt.Errorf("meta command at index=%d has an unknown type: upgrade this member", index)
 		}
 		commands[commandIndex].Result = draft.ApplyCommand(command)
+		if sample := command.GetTick().GetSample(); sample != nil {
+			m.leaderClock.recordTick(sample.Timestamp)
+		}
 	}
 	m.applied.Store(draft.MetaState)
 	return nil

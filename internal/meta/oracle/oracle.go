@@ -6,7 +6,8 @@
 //  3. A timestamp is used only after a quorum has confirmed the term later than the request was sent.
 //
 // The order never depends on the wall clock, which only pulls timestamps forward. A new term waits for at most
-// maxClockLead, so that with correct clocks no timestamp is ahead of them.
+// maxClockLead, so that with correct clocks no timestamp is ahead of them. While they are ahead after a clock error, they
+// advance at half the rate of the monotonic clock: their differences keep measuring time, and the wall clock catches up.
 package oracle
 
 import (
@@ -32,6 +33,8 @@ const (
 	// million timestamps/s. It is small because every failover skips that many timestamps.
 	counterLead    = 100 << kv.LogicalBits
 	maxWaiterCount = 1 << 16
+	// maxRefreshInterval bounds the time that one Refresh accounts for, so that a jump of the monotonic clock adds little lead.
+	maxRefreshInterval = time.Second
 )
 
 // Group is the replication group in the oracle's term. Callbacks run exactly once, possibly before the method returns.
@@ -67,6 +70,10 @@ type Oracle struct {
 	stopCount       int
 	isRaiseOutdated bool      // The pending RaiseBound began before StopAllocation, so the stored bound may be lowered after it.
 	waiters         []request // Not empty only while isRaisingBound or isPaused.
+
+	refreshTime time.Time    // Of the last Refresh.
+	refreshTS   kv.Timestamp // The value of lastTS after the last Refresh.
+	refreshStep kv.Timestamp // What the last Refresh added to refreshTS while ahead of the wall clock, or 0.
 }
 
 // New returns the oracle of a term that began with storedBound.
@@ -146,13 +153,29 @@ func (o *Oracle) Refresh() kv.Timestamp {
 	wallTS := kv.NewTimestamp(o.getWallTime())
 	o.mutex.Lock()
 	if o.stopError == nil {
-		o.lastTS = max(o.lastTS, min(wallTS, o.bound))
+		o.advanceWithTime(wallTS)
 	}
 	lowerTS := min(o.lastTS, o.bound)
+	if o.isPaused { // A successor takes the result for this member's time.
+		lowerTS = min(lowerTS, wallTS)
+	}
 	nextBound := o.selectNextBound(wallTS)
 	o.mutex.Unlock()
 	o.raiseBound(nextBound)
 	return lowerTS
+}
+
+// advanceWithTime raises lastTS to wallTS, or by half of the elapsed time if it is ahead of wallTS. The caller holds mutex.
+func (o *Oracle) advanceWithTime(wallTS kv.Timestamp) {
+	now := time.Now()
+	o.refreshStep = 0
+	if o.refreshTS > wallTS && !o.isPaused {
+		o.refreshStep = kv.Timestamp(min(now.Sub(o.refreshTime), maxRefreshInterval).Milliseconds()/2) << kv.LogicalBits
+		// The rest of the bound serves the requests until it is raised again.
+		o.lastTS = max(o.lastTS, min(o.refreshTS+o.refreshStep, o.bound-min(o.bound, counterLead/2)))
+	}
+	o.lastTS = max(o.lastTS, min(wallTS, o.bound))
+	o.refreshTime, o.refreshTS = now, o.lastTS
 }
 
 // GetLastTimestamp returns an upper bound on the timestamps that this term and the earlier ones have issued.
@@ -169,12 +192,12 @@ func GetCreationTimestamp(firstBound kv.Timestamp) kv.Timestamp {
 
 // selectNextBound returns the bound that the caller must pass to raiseBound, or 0. The caller holds mutex.
 func (o *Oracle) selectNextBound(wallTS kv.Timestamp) kv.Timestamp {
-	isSufficient := wallTS+o.clockLead-renewalStep <= o.bound && o.lastTS+counterLead/2 <= o.bound
+	isSufficient := wallTS+o.clockLead-renewalStep <= o.bound && o.lastTS+o.refreshStep+counterLead/2 <= o.bound
 	if o.isRaisingBound || o.stopError != nil || isSufficient {
 		return 0
 	}
 	o.isRaisingBound = true
-	return max(wallTS+o.clockLead, o.lastTS+counterLead)
+	return max(wallTS+o.clockLead, o.lastTS+o.refreshStep+counterLead)
 }
 
 // raiseBound stores a non-zero bound, and then retries the waiting requests or fails them.

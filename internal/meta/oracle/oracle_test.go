@@ -129,7 +129,7 @@ func TestOneStalledWriteDoesNotDelayTheNextFailover(t *testing.T) {
 			f.storeBound(latency)
 		}
 		f.failOver()
-		if delay := f.oracle.PauseRequests(); delay > 600*time.Millisecond {
+		if delay := f.oracle.PauseRequests(time.Time{}); delay > 600*time.Millisecond {
 			t.Errorf("delay=%v: expected at most 600ms", delay)
 		}
 	})

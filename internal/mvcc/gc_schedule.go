@@ -81,11 +81,24 @@ func (g *garbageSchedule) recordWrites(a *applier, s *rangeStatistics) {
 		return
 	}
 	if len(g.intervals) == maxIntervalCount {
-		g.intervals[1].weight += g.intervals[0].weight
-		g.intervals = slices.Delete(g.intervals, 0, 1)
+		g.mergeLightestIntervals()
 	}
 	g.intervals = append(g.intervals, writeInterval{max(a.maxCommitTS, a.maxRollbackTS), g.writtenWeight})
 	g.writtenWeight = 0
+}
+
+// mergeLightestIntervals merges the two adjacent intervals with the least weight. Merging the oldest each time would keep its endTS
+// above the safe point, if the retention has more than maxIntervalCount intervals.
+func (g *garbageSchedule) mergeLightestIntervals() {
+	getPairWeight := func(index int) int64 { return g.intervals[index].weight + g.intervals[index+1].weight }
+	lightestIndex := 0
+	for index := range len(g.intervals) - 1 {
+		if getPairWeight(index) < getPairWeight(lightestIndex) {
+			lightestIndex = index
+		}
+	}
+	g.intervals[lightestIndex+1].weight = getPairWeight(lightestIndex)
+	g.intervals = slices.Delete(g.intervals, lightestIndex, lightestIndex+1)
 }
 
 // dropQueue leaves the queued writes to a full pass.

@@ -57,7 +57,7 @@ func (c *getCommand) Run(ctx context.Context) error {
 		case !c.NoNewline:
 			value = append(value, '\n')
 		}
-		_, err = os.Stdout.Write(value)
+		_, err = standardOutput.Write(value)
 		return err
 	})
 }
@@ -146,7 +146,7 @@ func (c *scanCommand) Run(ctx context.Context) error {
 		defer cancel(nil)
 		timer := time.AfterFunc(c.Timeout, func() { cancel(context.DeadlineExceeded) })
 		defer timer.Stop()
-		output := bufio.NewWriter(os.Stdout)
+		output := bufio.NewWriter(standardOutput)
 		err := c.printRows(ctx, session.Client, output, timer)
 		if err != nil && ctx.Err() != nil {
 			err = fmt.Errorf("%w: %w", context.Cause(ctx), err)

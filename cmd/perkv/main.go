@@ -79,6 +79,7 @@ func main() {
 		stopSignals = append(stopSignals, syscall.SIGHUP)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
+	standardOutput = &interruptibleWriter{ctx: ctx, writer: os.Stdout}
 	err := runCommandLine(ctx, os.Args[1:])
 	stop()
 	if err != nil {

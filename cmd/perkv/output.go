@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"text/tabwriter"
 )
 
@@ -16,9 +15,9 @@ type outputFlags struct {
 // printReport prints value as JSON, or else what printText writes, with its tab-separated columns aligned.
 func (f outputFlags) printReport(value any, printText func(io.Writer)) error {
 	if f.JSON {
-		return json.NewEncoder(os.Stdout).Encode(value)
+		return json.NewEncoder(standardOutput).Encode(value)
 	}
-	writer := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	writer := tabwriter.NewWriter(standardOutput, 0, 0, 2, ' ', 0)
 	printText(writer)
 	return writer.Flush()
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/perkv/perkv/client"
@@ -52,7 +51,7 @@ func (c *revertCommand) Run(ctx context.Context) error {
 	if c.RetryTimeout <= 0 {
 		return fmt.Errorf("--retry-timeout is %s: expected a positive duration", c.RetryTimeout)
 	}
-	summary, output := revertSummary{IsDryRun: c.DryRun}, bufio.NewWriterSize(os.Stdout, 64<<10)
+	summary, output := revertSummary{IsDryRun: c.DryRun}, bufio.NewWriterSize(standardOutput, 64<<10)
 	options := revert.Options{
 		StartKey: start, EndKey: end, ReportRepetition: printRepetition,
 		AllowsPartialTransactions: c.AllowPartial, IsDryRun: c.DryRun, RetryTimeout: c.RetryTimeout,

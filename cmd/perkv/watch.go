@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/perkv/perkv/client"
@@ -76,7 +75,7 @@ func (c *watchCommand) printChanges(ctx context.Context, database *client.Client
 			c.Timeout, cause)
 	})
 	defer warning.Stop()
-	output := bufio.NewWriterSize(os.Stdout, 64<<10)
+	output := bufio.NewWriterSize(standardOutput, 64<<10)
 	options := client.WatchOptions{After: c.After.value, Until: c.Until.value, IncludePreviousValue: c.PreviousValue}
 	var printTime time.Time
 	for batch, err := range database.WatchChanges(feed.WithMonitor(ctx, monitor), c.Start.data, c.End.data, options) {

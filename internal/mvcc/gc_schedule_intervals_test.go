@@ -18,7 +18,7 @@ func TestSteadyLockRecordsDoNotPostponeAFullPass(t *testing.T) {
 	for index := range kv.Timestamp(writeCount) {
 		f.write(firstTS+index*stepTS, locks...)
 	}
-	if f.countPassRecords(firstTS+writeCount/4*stepTS) < largeRowCount {
+	if !f.garbage.isFullPassDue(&f.statistics, firstTS+writeCount/4*stepTS, false) {
 		t.Fatal("no full pass is due, although the writes below the safe point outweigh the range")
 	}
 }

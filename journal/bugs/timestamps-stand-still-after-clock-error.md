@@ -11,5 +11,7 @@
   lead, and rejects the latter beyond 10 s.
 - **Other options:** at full speed the lead would never end. A rule for each user would miss the next one.
 - **Cost:** a lead lasts twice as long. A relative time takes one more timestamp request, or a listing of the backup.
+- **Changed test:** `TestCallersCommitTimestampMovesNoOracle` relied on an oracle that stands still. It now bounds the advance by half of the elapsed time, and fails
+  if meta follows a caller's commit timestamp.
 - **Tests:** `TestTimestampsAdvanceAtHalfSpeedUntilTheClockCatchesUp`, `TestCompleteTSIsReadableAfterAClockError`, `TestHoldOfAFutureTimeOutlastsAClockError`,
   `TestOracleAheadOfItsClockAdvancesWithoutDelayingRequests`, `TestRelativeTimesFollowAnOracleThatIsAhead`.

@@ -176,25 +176,28 @@ func TestOracleIsAdvancedPastTheCommitsOfARange(t *testing.T) {
 	})
 }
 
-// While the oracle is ahead of the clock, it stays behind a commit timestamp that a caller has chosen.
+// While the oracle is ahead of the clock, it advances by half of the elapsed time, whatever commit timestamp a caller has chosen.
 func TestCallersCommitTimestampMovesNoOracle(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		const tickInterval = 200 * time.Millisecond
 		advanceOracle(s, time.Hour)
-		s.SetValues("value", "a")
-		transaction := s.BeginTransaction("b", "value", time.Minute).LockKeys("b")
-		chosenTS := transaction.StartTS + kv.MaxUnvalidatedCommitLead*9/10
-		if commitTS, err := transaction.CommitPrimary(chosenTS); err != nil || commitTS != chosenTS {
-			t.Fatalf("commit_ts=%d error=%v: expected %d", commitTS, err, chosenTS)
-		}
-		for range 3 { // Each handover lowers the bound, and makes every range report again.
+		for _, key := range []string{"b", "c", "d"} { // Each handover lowers the bound, and makes every range report again.
+			s.SetValues("value", "a")
+			startTime := time.Now()
+			transaction := s.BeginTransaction(key, "value", time.Minute).LockKeys(key)
+			chosenTS := transaction.StartTS + kv.MaxUnvalidatedCommitLead*9/10
+			if commitTS, err := transaction.CommitPrimary(chosenTS); err != nil || commitTS != chosenTS {
+				t.Fatalf("commit_ts=%d error=%v: expected %d", commitTS, err, chosenTS)
+			}
 			leader, err := s.FindMetaLeader(s.Context)
 			s.Require(err)
 			s.Require(errors.Join(leader.Stop(), leader.Start()))
 			requireIncidentCount(s, 0)
-		}
-		if ts := s.GetTimestamp(); ts >= chosenTS {
-			t.Errorf("ts=%d: expected less than the caller's commit_ts=%d", ts, chosenTS)
+			advance := kv.GetTime(s.GetTimestamp()).Sub(kv.GetTime(transaction.StartTS))
+			if limit := (time.Since(startTime) + tickInterval) / 2; advance > limit {
+				t.Errorf("the oracle has advanced by %v: expected at most %v", advance, limit)
+			}
 		}
 	})
 }

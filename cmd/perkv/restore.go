@@ -22,7 +22,7 @@ type restoreCommand struct {
 	List         bool          `help:"Print the times that the backup can restore, without connecting to a cluster."`
 	VerifyOnly   bool          `help:"Check every object that the restore would use, without connecting to a cluster."`
 	Follow       bool          `help:"Make the cluster a read-only standby, and apply each later change until 'perkv promote'."`
-	ChangeTarget bool          `env:"-" help:"Continue an unfinished restore to another time, from another backup of the same cluster, or with or without --follow."`
+	ChangeTarget bool          `env:"-" help:"Continue an unfinished restore to another time, or with or without --follow."`
 	bulkFlags
 }
 

@@ -201,7 +201,7 @@ func ListBackup(ctx context.Context, options Options) (Listing, error) {
 
 func (c *catalog) listWindows(ctx context.Context) (Listing, error) {
 	listing := Listing{ClusterID: c.ClusterID, Windows: []Window{}, Bases: []Summary{}}
-	recordedTS, err := c.readRecordedEnd(ctx)
+	record, err := c.readEndRecord(ctx)
 	if errors.Is(err, ErrDamaged) {
 		c.reportEvent("the end of the log is unknown: %v", err)
 	} else if err != nil {
@@ -225,8 +225,8 @@ func (c *catalog) listWindows(ctx context.Context) (Listing, error) {
 		}
 		listing.Windows = append(listing.Windows, Window{m.Timestamp, chain.endTS})
 	}
-	if count := len(listing.Windows); count > 0 && listing.Windows[count-1].LastTS < recordedTS {
-		c.reportEvent("the log goes on until %s, but has a gap after the last window", FormatTimestamp(recordedTS))
+	if count := len(listing.Windows); count > 0 && listing.Windows[count-1].LastTS < record.EndTS {
+		c.reportEvent("the log goes on until %s, but has a gap after the last window", FormatTimestamp(record.EndTS))
 	}
 	return listing, nil
 }

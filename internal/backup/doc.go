@@ -11,6 +11,7 @@
 //  5. Expiry deletes only what precedes a base whose files are present.
 //  6. The end record reaches each timestamp that has been reported as restorable. No listing proves that the log ends earlier.
 //  7. No base spans a recovery, and the log has reached a base before its manifest is written.
+//  8. No chain connects objects from before and after a loss of commits that meta has evidence of.
 //
 // Invariants of a restore:
 //  1. A cluster holds MarkerKey from before the first restored row until after the last.

@@ -48,6 +48,8 @@ type uploader struct {
 	mutex      sync.Mutex
 	cursorTS   kv.Timestamp // The log is stored from logStartTS to it.
 	logStartTS kv.Timestamp
+	writtenTS  kv.Timestamp // The end of the last log object whose write has begun.
+	history    history
 	// baseTS is that of a base from which the log had no gap at the last audit, or 0. chainEndTS was restorable then.
 	baseTS, chainEndTS kv.Timestamp
 	logErr, baseErr    error // The last results.
@@ -103,7 +105,12 @@ func (u *uploader) startBackup(ctx context.Context) error {
 	if err := u.retryStorage(ctx, u.guard.checkDescriptor); err != nil {
 		return err
 	}
-	u.cursorTS, err = c.findCursor(ctx, findBackupRecord(status, c.BackupID).GetCursorTs())
+	record, err := c.readEndRecord(ctx)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	u.history = record.history
+	u.cursorTS, err = c.findCursor(ctx, max(record.EndTS, record.HistoryStartTS, findBackupRecord(status, c.BackupID).GetCursorTs()))
 	if err != nil {
 		return err
 	}
@@ -118,7 +125,12 @@ func (u *uploader) startBackup(ctx context.Context) error {
 		return fmt.Errorf("%s ends at %s, which the cluster has not reached: choose an empty location", u.Store.GetLocation(), FormatTimestamp(u.cursorTS))
 	}
 	u.cursorTS = cmp.Or(u.cursorTS, u.runTS)
-	return u.retryStep(ctx, u.sendReport)
+	return u.retryStep(ctx, func(ctx context.Context) error {
+		if err := u.sendReport(ctx, 0); !errors.Is(err, errHistoryChanged) { // runLog then leaves a gap.
+			return err
+		}
+		return nil
+	})
 }
 
 // findBackupRecord returns the record with backupID in status, or nil.
@@ -132,13 +144,9 @@ func findBackupRecord(status *pb.GetStatusResponse, backupID string) *pb.BackupR
 }
 
 // findCursor returns the latest timestamp that the log is known to have reached, or 0 for a new backup. A listing alone could
-// name an earlier one, whose changes GC has deleted. The audit finds the objects that are really absent.
-func (c *catalog) findCursor(ctx context.Context, reportedTS kv.Timestamp) (kv.Timestamp, error) {
-	recordedTS, err := c.readRecordedEnd(ctx)
-	if err != nil && !errors.Is(err, ErrDamaged) {
-		return 0, err
-	}
-	cursorTS, err := c.findLogEnd(ctx, max(recordedTS, reportedTS))
+// name one before recordedTS, whose changes GC has deleted. The audit finds the objects that are really absent.
+func (c *catalog) findCursor(ctx context.Context, recordedTS kv.Timestamp) (kv.Timestamp, error) {
+	cursorTS, err := c.findLogEnd(ctx, recordedTS)
 	if cursorTS == 0 && len(c.bases) > 0 {
 		cursorTS = c.bases[len(c.bases)-1].timestamp
 	}
@@ -157,7 +165,7 @@ func (u *uploader) stopBackup(ctx context.Context) (kv.Timestamp, error) {
 		_, err = u.auditBackup(ctx)
 	}
 	if err == nil {
-		_ = u.sendReport(ctx) // The store alone decides what is restorable.
+		_ = u.sendReport(ctx, 0) // The store alone decides what is restorable.
 	}
 	restorableTS := u.buildRecord().RestorableTs
 	switch {
@@ -198,19 +206,14 @@ func (u *uploader) skipLog(startTS kv.Timestamp) {
 	syncutil.SendSignal(u.auditSignal)
 }
 
-func (u *uploader) sendReport(ctx context.Context) error {
-	request := &pb.ReportBackupRequest{Record: u.buildRecord(), HoldTtlMs: uint64(u.HoldTTL.Milliseconds())}
-	return u.session.Meta.Call(ctx, transport.MethodReportBackup, request, &pb.Empty{})
-}
-
 // runReports moves the hold and updates the status. It ends with ctx, or when another process has taken over.
 func (u *uploader) runReports(ctx context.Context) error {
 	for retry.Sleep(ctx, reportInterval) == nil {
 		callContext, cancel := context.WithTimeout(ctx, reportTimeout)
-		err := u.sendReport(callContext)
+		err := u.sendReport(callContext, 0)
 		cancel()
-		if kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) {
-			return takeoverError(kv.ConvertError(err).Message)
+		if IsTakeover(err) {
+			return err
 		} else if err != nil && ctx.Err() == nil {
 			u.reportRetry(err)
 		}

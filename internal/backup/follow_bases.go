@@ -91,7 +91,10 @@ func (u *uploader) takeBase(ctx context.Context) error {
 		if err := options.putObject(ctx, directory+uptimeRecordName, encodeJSON(uptimeRecord{uptimeMs})); err != nil {
 			return err
 		}
-		return u.waitForLog(ctx, &options, u.lastAttemptTS)
+		if err := u.waitForLog(ctx, &options, u.lastAttemptTS); err != nil {
+			return err
+		}
+		return options.retryStep(ctx, func(ctx context.Context) error { return u.checkSameHistory(ctx, u.lastAttemptTS) })
 	})
 	if err == nil {
 		u.reportEvent("stored a base with %d rows (%s) at %s", summary.RowCount, humanize.Bytes(uint64(summary.DataSize)), FormatTimestamp(summary.Timestamp))

@@ -28,26 +28,24 @@ var errUnreadableBlock = errors.New("no log object can hold the changes")
 // isHistoryLost reports whether err means that the log can never continue from where it is.
 func isHistoryLost(err error) bool {
 	return kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) || errors.Is(err, client.ErrSnapshotTooOld) ||
-		kv.HasCode(err, pb.Code_CODE_TOO_LARGE) || errors.Is(err, errUnreadableBlock)
+		kv.HasCode(err, pb.Code_CODE_TOO_LARGE) || errors.Is(err, errUnreadableBlock) || errors.Is(err, errHistoryChanged)
 }
 
-// runLog copies the changes until ctx ends, or until errForeignBackup. If the log cannot continue at the cursor, it leaves a gap.
+// runLog copies the changes until ctx ends, or until another backup or process has replaced this one. If the log cannot continue at the cursor, it leaves a gap.
 func (u *uploader) runLog(ctx context.Context) error {
 	for {
 		startTS := u.getCursor()
 		err := u.extendLog(ctx, 0)
 		if ctx.Err() != nil {
 			return nil
-		} else if errors.Is(err, errForeignBackup) {
+		} else if errors.Is(err, errForeignBackup) || IsTakeover(err) {
 			return err
 		}
 		// A recovery ends every running feed, and may still admit a new one.
 		if isLost := isHistoryLost(err); isLost && u.getCursor() != startTS {
 			continue
 		} else if isLost {
-			if currentTS, fetchErr := u.session.Meta.GetTimestamp(ctx); fetchErr == nil {
-				u.reportEvent("the log has a gap from %s to the next base, which starts now: %v", FormatTimestamp(startTS), err)
-				u.skipLog(currentTS)
+			if err = u.leaveGap(ctx, err); err == nil {
 				continue
 			}
 		}
@@ -56,6 +54,27 @@ func (u *uploader) runLog(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// leaveGap continues the log at the present, because of cause.
+func (u *uploader) leaveGap(ctx context.Context, cause error) error {
+	var cursorTS, writtenTS kv.Timestamp
+	u.updateState(func() { cursorTS, writtenTS = u.cursorTS, u.writtenTS })
+	currentTS, err := u.session.Meta.GetTimestamp(ctx)
+	switch {
+	case err != nil:
+		return cause
+	case currentTS <= max(cursorTS, writtenTS): // The later objects would continue the stored ones.
+		return fmt.Errorf("the oracle has yet to pass the end of the log: %w", cause)
+	case errors.Is(cause, errHistoryChanged):
+		err = u.startHistory(ctx, currentTS)
+	default:
+		u.skipLog(currentTS)
+	}
+	if err == nil {
+		u.reportEvent("the log has a gap from %s to the next base, which starts now: %v", FormatTimestamp(cursorTS), cause)
+	}
+	return err
 }
 
 func (u *uploader) recordLogResult(err error) {
@@ -77,8 +96,13 @@ type logSegment struct {
 func (u *uploader) extendLog(ctx context.Context, untilTS kv.Timestamp) error {
 	return u.copyChanges(ctx, logSegment{afterTS: u.getCursor(), untilTS: untilTS, storedTS: u.resumedBaseTS,
 		recordObject: func(ctx context.Context, entry logEntry) error {
+			reportContext, cancel := context.WithTimeout(ctx, attestationTimeout)
+			defer cancel()
+			if err := u.sendReport(reportContext, entry.untilTS); errors.Is(err, errHistoryChanged) || IsTakeover(err) {
+				return err
+			}
 			// The guard has just confirmed the location.
-			err := u.guard.Store.PutObject(ctx, endRecordName, encodeJSON(endRecord{u.descriptor, entry.untilTS}))
+			err := u.guard.Store.PutObject(ctx, endRecordName, encodeJSON(endRecord{u.descriptor, entry.untilTS, u.getHistory()}))
 			if err == nil {
 				u.updateState(func() { u.cursorTS = entry.untilTS })
 			}
@@ -89,7 +113,11 @@ func (u *uploader) extendLog(ctx context.Context, untilTS kv.Timestamp) error {
 
 // openFeed returns a feed for segment. A recovery either fails the check of segment.storedTS, or ends that feed.
 func (u *uploader) openFeed(ctx context.Context, segment logSegment) (*feed.Feed, error) {
-	changeFeed, err := feed.NewFeed(u.session.Router, u.session.Meta, feed.Config{ConsumerName: "backup"})
+	confirmRead := func(ctx context.Context) error { return u.checkSameHistory(ctx, segment.afterTS) }
+	if err := confirmRead(ctx); err != nil {
+		return nil, err
+	}
+	changeFeed, err := feed.NewFeed(u.session.Router, u.session.Meta, feed.Config{ConsumerName: "backup", ConfirmRead: confirmRead})
 	if err != nil || segment.storedTS <= segment.afterTS {
 		return changeFeed, err
 	}
@@ -163,6 +191,7 @@ func (w *logWriter) flushObject(ctx context.Context) error {
 	u, clusterID := w.uploader, w.uploader.descriptor.ClusterID
 	backoff := retry.Backoff{Initial: 50 * time.Millisecond, Maximum: maxFailureDelay}
 	for w.entry.untilTS > w.entry.afterTS && ctx.Err() == nil {
+		u.updateState(func() { u.writtenTS = max(u.writtenTS, w.entry.untilTS) })
 		w.content = w.entry.encodeObject(w.content, clusterID, w.block)
 		err := u.Store.PutObject(ctx, w.entry.formatName(clusterID), w.content)
 		if err == nil {
@@ -172,7 +201,7 @@ func (w *logWriter) flushObject(ctx context.Context) error {
 		case err == nil:
 			u.recordLogResult(nil)
 			w.entry.afterTS, w.block = w.entry.untilTS, w.block[:0]
-		case errors.Is(err, errForeignBackup):
+		case errors.Is(err, errForeignBackup), errors.Is(err, errHistoryChanged), IsTakeover(err):
 			return err
 		case ctx.Err() == nil:
 			u.recordLogResult(err)

@@ -35,7 +35,7 @@ type Options struct {
 	Store        objectstore.Store
 	Concurrency  int           // Ranges in progress at once. 0 selects 4 for each store, and at most 32.
 	RetryTimeout time.Duration // How long the job may make no progress. 0 selects 2 minutes.
-	// ChangesTarget lets a restore continue an unfinished one that has another time, or another backup of the same cluster.
+	// ChangesTarget lets a restore continue an unfinished one that has another time, or that differs in whether it follows.
 	ChangesTarget bool
 	// The callbacks may be nil, and are called from many goroutines. ReportEvent receives a line for the operator.
 	ReportProgress func(Progress)

@@ -18,31 +18,30 @@ const endRecordName = "end.json"
 type endRecord struct {
 	descriptor
 	EndTS kv.Timestamp `json:"end_ts,string"`
+	history
 }
 
-// readRecordedEnd returns the EndTS of the end record, or 0 if the backup has none.
-func (c *catalog) readRecordedEnd(ctx context.Context) (kv.Timestamp, error) {
-	var record endRecord
-	err := c.readJSON(ctx, endRecordName, maxDescriptorSize, &record)
-	switch {
+// readEndRecord returns a zero record if the backup has none, and after a failure.
+func (c *catalog) readEndRecord(ctx context.Context) (record endRecord, err error) {
+	switch err := c.readJSON(ctx, endRecordName, maxDescriptorSize, &record); {
 	case errors.Is(err, objectstore.ErrNotFound):
-		return 0, nil
+		return endRecord{}, nil
 	case err != nil:
-		return 0, err
+		return endRecord{}, err
 	case record.ClusterID != c.ClusterID || c.isContinuous() && record.BackupID != c.BackupID:
-		return 0, fmt.Errorf("%w: %s belongs to another backup", ErrDamaged, objectstore.FormatLocation(c.Store, endRecordName))
+		return endRecord{}, fmt.Errorf("%w: %s belongs to another backup", ErrDamaged, objectstore.FormatLocation(c.Store, endRecordName))
 	}
-	return record.EndTS, nil
+	return record, nil
 }
 
 // listWholeChain returns the chain from afterTS to the end of the log. It has a gap unless it reaches the recorded end.
 func (c *catalog) listWholeChain(ctx context.Context, afterTS kv.Timestamp) (*logChain, error) {
-	recordedTS, err := c.readRecordedEnd(ctx) // The read precedes the listing, which must therefore show the object.
+	record, err := c.readEndRecord(ctx) // The read precedes the listing, which must therefore show the object.
 	if err != nil {
 		return nil, err
 	}
-	chain := &logChain{endTS: afterTS, lastTS: max(afterTS, recordedTS), hasRecordedEnd: recordedTS != 0}
-	if err := c.completeChain(ctx, chain, 0); err != nil || recordedTS != 0 {
+	chain := &logChain{endTS: afterTS, lastTS: max(afterTS, record.EndTS), hasRecordedEnd: record.EndTS != 0}
+	if err := c.completeChain(ctx, chain, 0); err != nil || record.EndTS != 0 {
 		return chain, err
 	}
 	// An unmounted file system has no end record and no log either.

@@ -77,6 +77,7 @@ func (s *replayStep) buildMutations() {
 // replayChain applies the changes of chain from the marker's appliedTS to targetTS. It shrinks the steps until their locks fit in the
 // memory of the stores. reportProgress may be nil.
 func (j *restoreJob) replayChain(ctx context.Context, chain *logChain, targetTS kv.Timestamp, reportProgress func(Progress)) error {
+	defer func(stepSize int64) { j.stepSize = stepSize }(j.stepSize) // One large commit must not slow a standby for ever.
 	for {
 		entries := slices.DeleteFunc(slices.Clone(chain.entries), func(entry logEntry) bool { return entry.untilTS <= j.marker.appliedTS })
 		err := j.replayEntries(ctx, entries, targetTS, reportProgress)

@@ -247,18 +247,6 @@ func (j *restoreJob) finishRestore(ctx context.Context) error {
 	if j.marker.appliedTS != j.task.targetTS {
 		return fmt.Errorf("the replay has ended at %s: expected %s", FormatTimestamp(j.marker.appliedTS), FormatTimestamp(j.task.targetTS))
 	}
-	err := j.retryStep(ctx, func(ctx context.Context) (err error) {
-		guard := historyGuard{session: j.session, startTS: j.marker.restoreTS}
-		if guard.ts, err = j.session.Meta.GetTimestamp(ctx); err != nil {
-			return err
-		}
-		return guard.checkHistory(ctx)
-	})
-	if kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) {
-		return fmt.Errorf("restored rows may be lost, so restore into a new cluster: %w", err)
-	} else if err != nil {
-		return err
-	}
 	if err := j.enterStage(ctx, stageFinishing); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/feed"
+	"github.com/perkv/perkv/internal/incident"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -21,11 +22,10 @@ func (o *Options) checkNoLoss(ctx context.Context, session *admin.Session, resto
 	if err != nil {
 		return err
 	}
-	for _, incident := range status.Incidents {
-		losesWrites := incident.Kind == pb.IncidentKind_INCIDENT_KIND_ENTRIES_DISCARDED || incident.Kind == pb.IncidentKind_INCIDENT_KIND_LOG_CONFLICT
+	for _, recorded := range status.Incidents {
 		// The time of an incident is that of a node's clock, so it excludes only one that the operator has also reviewed.
-		if losesWrites && (!incident.IsAcknowledged || incident.UnixTimeMs >= kv.GetTime(restoreTS).UnixMilli()) {
-			return fmt.Errorf("%w, according to incident %d of `perkv incident list`", errLostRows, incident.Id)
+		if incident.LosesWrites(recorded) && (!recorded.IsAcknowledged || recorded.UnixTimeMs >= kv.GetTime(restoreTS).UnixMilli()) {
+			return fmt.Errorf("%w, according to incident %d of `perkv incident list`", errLostRows, recorded.Id)
 		}
 	}
 	if status.Epochs.GetStoreEpoch() == 0 {

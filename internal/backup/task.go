@@ -48,14 +48,18 @@ func (j *restoreJob) buildTask() restoreTask {
 // operator changes it.
 func (j *restoreJob) resolveTask(current *marker) (restoreTask, error) {
 	requested := j.buildTask()
-	if current == nil || current.task.mode == "" || j.ChangesTarget && current.stage != stageFinishing {
+	if current == nil || current.task.mode == "" {
 		return requested, nil
 	}
 	recorded := current.task
-	// A single backup that has become the first base of a continuous one is still the same backup.
+	// Two backups of one cluster can have different commits at the same timestamps, if the cluster has lost some. A single backup that
+	// has become the first base of a continuous one is still the same backup.
 	if recorded.backupID != requested.backupID && recorded.backupID != noBackupID {
-		return requested, fmt.Errorf("%w: its unfinished restore reads another backup of cluster %s: pass that one, or add --change-target",
+		return requested, fmt.Errorf("%w: its unfinished restore reads another backup of cluster %s: pass that one, or use a new cluster",
 			ErrNotEmpty, current.clusterID)
+	}
+	if j.ChangesTarget && current.stage != stageFinishing {
+		return requested, nil
 	}
 	if requested.mode == modeAt && requested.targetTS == recorded.targetTS || requested.mode != modeAt && requested.mode == recorded.mode {
 		recorded.backupID = requested.backupID

@@ -97,7 +97,7 @@ func TestRepeatedRestoreRejectsAnotherBackupOfItsCluster(t *testing.T) {
 		requireSuccess(f.t, backup.UnregisterBackup(f.t.Context(), f.source.session, f.store.GetLocation()))
 		f.store = faultstore.NewStore()
 		f.createStoppedBackup()
-		_, err := f.restoreInto(f.t.Context(), target, lastTS, backup.Options{})
+		_, err := f.restoreInto(f.t.Context(), target, lastTS, backup.Options{ChangesTarget: true})
 		requireError(f.t, err, "reads another backup of cluster")
 	})
 }

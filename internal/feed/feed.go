@@ -55,6 +55,8 @@ type Config struct {
 	// EndsAtFence makes Watch fail once it has delivered the commits of a cluster that a promotion has fenced. It then resolves no
 	// timestamp after the last of them, other than untilTS. The successor's safe point is above every such cursor.
 	EndsAtFence bool
+	// ConfirmRead, which may be nil, runs between the read of an interval that has changes and their delivery. Its failure ends Watch.
+	ConfirmRead func(context.Context) error
 
 	// Watch sorts up to MemoryLimit bytes in memory, and up to SpillLimit bytes in a temporary file. Beyond both it reads a
 	// shorter interval. 0 selects a default, and a negative SpillLimit disables the file.
@@ -158,6 +160,11 @@ func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestam
 	defer sorter.closeFile()
 	if err := f.ReadInterval(ctx, afterTS, untilTS, sorter.addBlock); err != nil {
 		return sorter.totalSize, err
+	}
+	if f.config.ConfirmRead != nil && sorter.totalSize > 0 {
+		if err := f.config.ConfirmRead(ctx); err != nil {
+			return sorter.totalSize, err
+		}
 	}
 	f.config.Monitor.sortedSize.Store(min(sorter.totalSize, f.config.MemoryLimit))
 	builder := batchBuilder{expectedCount: sorter.estimateChangeCount(targetBatchSize * 9 / 8), deliver: func(batch Batch) error {

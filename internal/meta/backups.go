@@ -18,10 +18,19 @@ const (
 	maxBackupLagMs = 60_000
 )
 
-func (l *leader) receiveBackupReport(ctx context.Context, request *pb.ReportBackupRequest, _ *pb.Empty) error {
+func (l *leader) receiveBackupReport(ctx context.Context, request *pb.ReportBackupRequest, response *pb.BackupAttestation) error {
 	if err := l.checkBackupReport(request.Record.GetRunTs(), request.SizeVT()); err != nil {
 		return err
 	}
+	current := l.getState()
+	if err := current.CheckBackupAttestation(request); err != nil {
+		// The state of a deposed leader may lack the attested report. This leader's state has every report that it has confirmed.
+		return cmp.Or(waitForCallback(ctx, l.ConfirmLeadership), err)
+	} else if request.IsCheckOnly {
+		return nil
+	}
+	response.CursorTs, response.MetaEpoch, response.IncidentId = request.Record.CursorTs, current.GetEpochs().GetMetaEpoch(), current.FindLastWriteLoss()
+	request.Attestation = nil
 	request.HoldTtlMs = min(request.HoldTtlMs, maxDurationMs)
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ReportBackup{ReportBackup: request}})
 }

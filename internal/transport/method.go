@@ -100,7 +100,7 @@ const (
 	MethodFinalizeUpgrade      Method = 104 // Empty, ClusterVersion.
 
 	MethodRecordLineage Method = 109 // Lineage, Empty.
-	MethodReportBackup  Method = 110 // ReportBackupRequest, Empty.
+	MethodReportBackup  Method = 110 // ReportBackupRequest, BackupAttestation.
 	MethodReportRestore Method = 111 // RestoreRecord, Empty.
 )
 

@@ -144,10 +144,13 @@ func (x *BackupRecord) GetIsMaintenanceFailing() bool {
 // another backup has the same location (before cluster version 3, it replaces that one too).
 // If cursor_ts has risen, it also moves the backup's hold there.
 type ReportBackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *BackupRecord          `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	HoldTtlMs     uint64                 `protobuf:"varint,2,opt,name=hold_ttl_ms,json=holdTtlMs,proto3" json:"hold_ttl_ms,omitempty"`
-	IsRemoval     bool                   `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"` // Deletes those records and their holds instead. It fails with CODE_NOT_FOUND if there is none.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Record    *BackupRecord          `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	HoldTtlMs uint64                 `protobuf:"varint,2,opt,name=hold_ttl_ms,json=holdTtlMs,proto3" json:"hold_ttl_ms,omitempty"`
+	IsRemoval bool                   `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"` // Deletes those records and their holds instead. It fails with CODE_NOT_FOUND if there is none.
+	// The response to an earlier report. The request fails with CODE_SNAPSHOT_TOO_OLD if the cluster may have lost commits since.
+	Attestation   *BackupAttestation `protobuf:"bytes,300,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	IsCheckOnly   bool               `protobuf:"varint,301,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"` // The leader may check attestation, record nothing, and send an empty response.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +206,81 @@ func (x *ReportBackupRequest) GetIsRemoval() bool {
 	return false
 }
 
+func (x *ReportBackupRequest) GetAttestation() *BackupAttestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+func (x *ReportBackupRequest) GetIsCheckOnly() bool {
+	if x != nil {
+		return x.IsCheckOnly
+	}
+	return false
+}
+
+// BackupAttestation is the response to a ReportBackupRequest. One with a cursor_ts of 0 attests nothing.
+type BackupAttestation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CursorTs      uint64                 `protobuf:"varint,1,opt,name=cursor_ts,json=cursorTs,proto3" json:"cursor_ts,omitempty"` // The record of the backup has at least this cursor, until meta_epoch rises.
+	MetaEpoch     uint32                 `protobuf:"varint,2,opt,name=meta_epoch,json=metaEpoch,proto3" json:"meta_epoch,omitempty"`
+	IncidentId    uint64                 `protobuf:"varint,3,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"` // The last incident that had lost writes, or 0.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupAttestation) Reset() {
+	*x = BackupAttestation{}
+	mi := &file_perkvpb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupAttestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupAttestation) ProtoMessage() {}
+
+func (x *BackupAttestation) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupAttestation.ProtoReflect.Descriptor instead.
+func (*BackupAttestation) Descriptor() ([]byte, []int) {
+	return file_perkvpb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BackupAttestation) GetCursorTs() uint64 {
+	if x != nil {
+		return x.CursorTs
+	}
+	return 0
+}
+
+func (x *BackupAttestation) GetMetaEpoch() uint32 {
+	if x != nil {
+		return x.MetaEpoch
+	}
+	return 0
+}
+
+func (x *BackupAttestation) GetIncidentId() uint64 {
+	if x != nil {
+		return x.IncidentId
+	}
+	return 0
+}
+
 // RestoreRecord describes the last restore that has protected the ranges. It is only a report: the marker key decides.
 type RestoreRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -224,7 +302,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_perkvpb_backup_proto_msgTypes[2]
+	mi := &file_perkvpb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +314,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_backup_proto_msgTypes[2]
+	mi := &file_perkvpb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +327,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_perkvpb_backup_proto_rawDescGZIP(), []int{2}
+	return file_perkvpb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestoreRecord) GetState() *RestoreState {
@@ -348,7 +426,7 @@ type SetRestoreStateRequest struct {
 
 func (x *SetRestoreStateRequest) Reset() {
 	*x = SetRestoreStateRequest{}
-	mi := &file_perkvpb_backup_proto_msgTypes[3]
+	mi := &file_perkvpb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +438,7 @@ func (x *SetRestoreStateRequest) String() string {
 func (*SetRestoreStateRequest) ProtoMessage() {}
 
 func (x *SetRestoreStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_backup_proto_msgTypes[3]
+	mi := &file_perkvpb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +451,7 @@ func (x *SetRestoreStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreStateRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreStateRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_backup_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetRestoreStateRequest) GetKey() []byte {
@@ -399,7 +477,7 @@ type SetRestoreStateResponse struct {
 
 func (x *SetRestoreStateResponse) Reset() {
 	*x = SetRestoreStateResponse{}
-	mi := &file_perkvpb_backup_proto_msgTypes[4]
+	mi := &file_perkvpb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +489,7 @@ func (x *SetRestoreStateResponse) String() string {
 func (*SetRestoreStateResponse) ProtoMessage() {}
 
 func (x *SetRestoreStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_backup_proto_msgTypes[4]
+	mi := &file_perkvpb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +502,7 @@ func (x *SetRestoreStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreStateResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreStateResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_backup_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetRestoreStateResponse) GetEndKey() []byte {
@@ -449,12 +527,20 @@ const file_perkvpb_backup_proto_rawDesc = "" +
 	"\x12progress_uptime_ms\x18\a \x01(\x04R\x10progressUptimeMs\x12\x15\n" +
 	"\x06lag_ms\x18\b \x01(\x04R\x05lagMs\x12\x1c\n" +
 	"\tuptime_ms\x18\xac\x02 \x01(\x04R\buptimeMs\x125\n" +
-	"\x16is_maintenance_failing\x18\xad\x02 \x01(\bR\x14isMaintenanceFailing\"\x89\x01\n" +
+	"\x16is_maintenance_failing\x18\xad\x02 \x01(\bR\x14isMaintenanceFailing\"\xf3\x01\n" +
 	"\x13ReportBackupRequest\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.perkv.cluster.BackupRecordR\x06record\x12\x1e\n" +
 	"\vhold_ttl_ms\x18\x02 \x01(\x04R\tholdTtlMs\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x03 \x01(\bR\tisRemoval\"\xa9\x03\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\x12C\n" +
+	"\vattestation\x18\xac\x02 \x01(\v2 .perkv.cluster.BackupAttestationR\vattestation\x12#\n" +
+	"\ris_check_only\x18\xad\x02 \x01(\bR\visCheckOnly\"p\n" +
+	"\x11BackupAttestation\x12\x1b\n" +
+	"\tcursor_ts\x18\x01 \x01(\x04R\bcursorTs\x12\x1d\n" +
+	"\n" +
+	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\x12\x1f\n" +
+	"\vincident_id\x18\x03 \x01(\x04R\n" +
+	"incidentId\"\xa9\x03\n" +
 	"\rRestoreRecord\x121\n" +
 	"\x05state\x18\x01 \x01(\v2\x1b.perkv.cluster.RestoreStateR\x05state\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12*\n" +
@@ -489,24 +575,26 @@ func file_perkvpb_backup_proto_rawDescGZIP() []byte {
 	return file_perkvpb_backup_proto_rawDescData
 }
 
-var file_perkvpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_perkvpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_perkvpb_backup_proto_goTypes = []any{
 	(*BackupRecord)(nil),            // 0: perkv.cluster.BackupRecord
 	(*ReportBackupRequest)(nil),     // 1: perkv.cluster.ReportBackupRequest
-	(*RestoreRecord)(nil),           // 2: perkv.cluster.RestoreRecord
-	(*SetRestoreStateRequest)(nil),  // 3: perkv.cluster.SetRestoreStateRequest
-	(*SetRestoreStateResponse)(nil), // 4: perkv.cluster.SetRestoreStateResponse
-	(*RestoreState)(nil),            // 5: perkv.cluster.RestoreState
+	(*BackupAttestation)(nil),       // 2: perkv.cluster.BackupAttestation
+	(*RestoreRecord)(nil),           // 3: perkv.cluster.RestoreRecord
+	(*SetRestoreStateRequest)(nil),  // 4: perkv.cluster.SetRestoreStateRequest
+	(*SetRestoreStateResponse)(nil), // 5: perkv.cluster.SetRestoreStateResponse
+	(*RestoreState)(nil),            // 6: perkv.cluster.RestoreState
 }
 var file_perkvpb_backup_proto_depIdxs = []int32{
 	0, // 0: perkv.cluster.ReportBackupRequest.record:type_name -> perkv.cluster.BackupRecord
-	5, // 1: perkv.cluster.RestoreRecord.state:type_name -> perkv.cluster.RestoreState
-	5, // 2: perkv.cluster.SetRestoreStateRequest.state:type_name -> perkv.cluster.RestoreState
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 1: perkv.cluster.ReportBackupRequest.attestation:type_name -> perkv.cluster.BackupAttestation
+	6, // 2: perkv.cluster.RestoreRecord.state:type_name -> perkv.cluster.RestoreState
+	6, // 3: perkv.cluster.SetRestoreStateRequest.state:type_name -> perkv.cluster.RestoreState
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_backup_proto_init() }
@@ -521,7 +609,7 @@ func file_perkvpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_backup_proto_rawDesc), len(file_perkvpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

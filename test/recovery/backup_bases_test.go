@@ -231,3 +231,20 @@ func TestRestoreWhoseClusterIsRecoveredBeforeItsEndFails(t *testing.T) {
 		requireErrorText(s, err, "restore into a new cluster")
 	})
 }
+
+// The recovered meta lacks the reports that the backup has had acknowledged, although the stores have lost nothing.
+func TestRecoveryOfMetaCausesNoGapInABackup(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		store := faultstore.NewStore()
+		defer startUploader(s, store, time.Hour, nil)()
+		waitForWindow(s, store, s.GetTimestamp())
+		loseMeta(s)
+		s.RecoverMeta()
+		s.SetValues("later", "a")
+		if listing := waitForWindow(s, store, s.GetTimestamp()); len(listing.Windows) != 1 {
+			s.T.Fatalf("listing=%+v: expected one window", listing)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/perkv/perkv/internal/incident"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -64,6 +65,35 @@ func (d Draft) recordBackup(request *pb.ReportBackupRequest) error {
 	record.CursorTs = max(record.CursorTs, previous.CursorTs)
 	d.Backups = append(others, record)
 	slices.SortFunc(d.Backups, func(a, b *pb.BackupRecord) int { return cmp.Compare(a.Location, b.Location) })
+	return nil
+}
+
+// FindLastWriteLoss returns the id of the last incident that has lost writes outside a recovery, or 0.
+func (s State) FindLastWriteLoss() uint64 {
+	for _, recorded := range slices.Backward(s.Incidents) {
+		if incident.LosesWrites(recorded) {
+			return recorded.Id
+		}
+	}
+	return 0
+}
+
+// CheckBackupAttestation returns CODE_SNAPSHOT_TOO_OLD if the cluster may have lost commits since it issued the attestation of request.
+// A recovery of meta loses the records, but no commit.
+func (s State) CheckBackupAttestation(request *pb.ReportBackupRequest) error {
+	attested := request.Attestation
+	if attested.GetCursorTs() == 0 || s.GetEpochs().GetMetaEpoch() > attested.MetaEpoch {
+		return nil
+	}
+	if !slices.ContainsFunc(s.Backups, func(record *pb.BackupRecord) bool {
+		return record.BackupId == request.Record.BackupId && record.CursorTs >= attested.CursorTs
+	}) {
+		return kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD, "meta lacks the report of cursor_ts=%d, which it has acknowledged: it runs on "+
+			"older disks, or the backup was unregistered", attested.CursorTs)
+	}
+	if incidentID := s.FindLastWriteLoss(); incidentID > attested.IncidentId {
+		return kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD, "see incident %d of `perkv incident list`", incidentID)
+	}
 	return nil
 }
 

@@ -166,7 +166,7 @@ func TestOnlyOneStandbyFencesOnlyItsOwnSource(t *testing.T) {
 		requireErrorText(f.t, err, "expected the standby's source")
 		timestamp := first.promoteStandby()
 		f.commitRows("late=1")
-		if promotion, err := f.promoteWithFence(first, true); err != nil || promotion.Epoch != 1 || promotion.Timestamp != timestamp || promotion.HasEveryCommit {
+		if promotion, err := f.promoteWithFence(first, false); err != nil || promotion.Epoch != 1 || promotion.Timestamp != timestamp || promotion.HasEveryCommit {
 			f.t.Fatalf("promotion=%+v error=%v: expected a late fence in epoch 1 that reports a commit after %d", promotion, err, timestamp)
 		}
 		_, err = f.promoteWithFence(second, true)

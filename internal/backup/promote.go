@@ -73,6 +73,10 @@ func PromoteStandby(ctx context.Context, session *admin.Session, options Promoti
 		if err := options.checkStandby(ctx, session, current); err != nil {
 			return promotion, err
 		}
+	} else if options.Source != nil && options.WaitsForApplier {
+		if err := options.checkLateFence(ctx, session, current); err != nil {
+			return promotion, err
+		}
 	}
 	var fenceTS kv.Timestamp
 	if options.Source != nil {
@@ -136,8 +140,7 @@ func (o *PromotionOptions) catchUp(ctx context.Context, session *admin.Session, 
 	}
 	if o.WaitsForApplier {
 		if err := o.checkNoCommits(ctx, o.Source, current.appliedTS, sourceTS); err != nil {
-			return fmt.Errorf("the standby has only reached %s: let `perkv backup --follow` and `perkv restore --follow` "+
-				"run, or pass --no-wait to give up the rest: %w", FormatTimestamp(current.appliedTS), err)
+			return newLagError(current.appliedTS, err)
 		}
 	}
 	return o.callMeta(ctx, session, transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: sourceTS})

@@ -59,7 +59,47 @@ func (o *PromotionOptions) rehearseFence(ctx context.Context, session *admin.Ses
 	if err != nil {
 		return err
 	}
-	return o.catchUp(ctx, session, sourceTS)
+	if err := o.catchUp(ctx, session, sourceTS); err != nil || !o.WaitsForApplier {
+		return err
+	}
+	// An interval without commits passes catchUp although nothing would apply the next one. A working backup stores such intervals too.
+	current, err := o.loadMarker(ctx, session)
+	if err == nil && current != nil && current.appliedTS < sourceTS {
+		return newLagError(current.appliedTS, errors.New("the backup or the applier does not work"))
+	}
+	return err
+}
+
+func newLagError(appliedTS kv.Timestamp, cause error) error {
+	return fmt.Errorf("the standby has only reached %s: let `perkv backup --follow` and `perkv restore --follow` "+
+		"run, or pass --no-wait to give up the rest: %w", FormatTimestamp(appliedTS), cause)
+}
+
+// checkLateFence returns an error if the cluster, whose promotion has fixed its timestamp, would fence a source that may have later
+// commits. It could be the cluster of a drill. current is its marker, or nil. A timestamp that a recovery of meta has lost prevents no fence.
+func (o *PromotionOptions) checkLateFence(ctx context.Context, session *admin.Session, current *marker) error {
+	if status, err := o.fetchStatus(ctx, o.Source); err != nil || status.Lineage.GetSuccessorClusterId() != 0 {
+		return err
+	}
+	status, err := o.fetchStatus(ctx, session)
+	if err != nil {
+		return err
+	}
+	promotionTS := status.Restore.GetAppliedTs()
+	if current != nil {
+		promotionTS = current.appliedTS
+	} else if promotionTS == 0 {
+		return nil
+	}
+	sourceTS, err := o.fetchTimestamp(ctx, o.Source)
+	if err == nil {
+		err = o.checkNoCommits(ctx, o.Source, promotionTS, sourceTS)
+	}
+	if err != nil {
+		return fmt.Errorf("this command has not fenced the source, because this cluster was already promoted at %s and may lack its later "+
+			"commits: check --endpoints, or pass --no-wait to give them up: %w", FormatTimestamp(promotionTS), err)
+	}
+	return nil
 }
 
 // checkDiskSpace returns an error if a store of the cluster reports a full disk.

@@ -143,7 +143,8 @@ func TestClientsThatSeeBothClustersUseOnlyThePromotedOne(t *testing.T) {
 	}
 
 	// The operator fences the old primary later. A client of the promoted cluster has kept serving beside it.
-	p.standby.waitForExit(p.standby.startCommand("promote", "--source-endpoints", p.sourceCluster.Endpoints[0]), 0, "may lack commits")
+	p.standby.requireFailure("pass --no-wait", "promote", "--source-endpoints", p.sourceCluster.Endpoints[0])
+	p.standby.waitForExit(p.standby.startCommand("promote", "--no-wait", "--source-endpoints", p.sourceCluster.Endpoints[0]), 0, "may lack commits")
 	p.waitForRejection("a client that lists only the old primary", newSnapshotCall(unaware))
 	_, err = restarted.ExecuteBatch(t.Context(), client.SetValue([]byte("k"), nil))
 	requireSuccess(t, err)

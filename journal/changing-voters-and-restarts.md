@@ -26,13 +26,26 @@ A suspended replica now queries its leader, even one that has joined since the r
 | --- | --- | --- |
 | `node remove` of an awaited store | Ended the wait | That store, or `declare-lost` |
 | A store restarts and awaits a peer, while a voter is down and a change of the voters was in flight | Served if the old voters sufficed | That voter, the awaited peer, or a leader that the others elect |
+| Stores crash during a change to or among five voters, and the promoted learner stays down | Served if the old voters sufficed | That learner or its declaration, or a leader that the stores which kept running elect |
 | A store restarts and awaits a peer, and its disk lists a removed store | Voted at once | A response that names newer voters |
-| A store awaits a peer, and gets a vote request | Voted at once | One query of the candidate |
+| A store awaits a peer or has lost one, and gets a vote request | Voted at once | One query of the candidate |
 | A store restarts beside a lost voter of five that it needed | Served after every other voter had responded | Their promises too, which need direct links and cause one election |
 | The same in a cluster of version 1, at each later restart | Served | Every other voter, until the lost store returns or is removed |
 | A drain whose target awaits a down voter | Took the range down | That voter's return or repair, while the range serves |
+
+## Cost without those faults
+
+Measured in virtual time on five stores with one range and a round trip of about 1 ms, over 61 seeds. The figures are the median and the maximum.
+
+| Operation | Before | After |
+| --- | --- | --- |
+| A replica move | 54 ms, 129 ms | 54 ms, 129 ms |
+| A follower's restart after a power loss, until it is healthy | 843 ms, 853 ms | 843 ms, 853 ms |
+| A restart of all stores after a power loss, until a commit | 402 ms, 452 ms | 404 ms, 457 ms |
 
 ## What remains
 
 - Among three or four voters, a lost store and an old disk are no minority, whether or not the store runs. Among five, the promises beside a lost voter ignore unapplied changes, and a voter
   that has no replica yet, because no return would end those waits.
+- A restarted store that awaits no peer queries no candidate. By reading, two old disks that both lack the promotion of a fifth voter could still lose a commit, if one of the two stores had fences against
+  the new voter and against every other holder of the promotion. No test or search has shown that.

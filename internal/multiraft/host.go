@@ -242,6 +242,7 @@ func (h *Host) startGroups() error {
 			close(l.stopped)
 		}
 	}
+	transport.Handle(h.config.Server, methodGetEntries, transport.Handler[frame, frame]{Serve: h.serveLearnerEntries})
 	h.startGoroutine(h.awaitRecovery)
 	h.startGoroutine(h.awaitCatchUp)
 	if h.fencer != nil {

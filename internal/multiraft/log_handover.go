@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"context"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,11 +12,29 @@ import (
 )
 
 // A node that has lost all of its state machines never starts its host, but its log still sets vote floors on restarted peers.
-// Those peers copy the entries that they lack, and can then be elected in its place.
+// Those peers copy the entries that they lack, and can then be elected in its place. The same holds for a running learner
+// that does not know of its promotion.
 
 // ServeLog lets peers copy entries. The host must never be started.
 func (h *Host) ServeLog() {
 	transport.Handle(h.config.Server, methodGetEntries, transport.Handler[frame, frame]{Serve: h.serveEntries})
+}
+
+// serveLearnerEntries is serveEntries for a started host.
+func (h *Host) serveLearnerEntries(ctx context.Context, request, response *frame) error {
+	groupID := new(decoder{data: request.body}).readMessage(request).groupID
+	l, ownRequest := h.getLoop(groupID), &frame{from: request.from, to: request.to, body: bytes.Clone(request.body)}
+	reply, err := callOnLoop(ctx, l, func() (reply frame, err error) {
+		g := l.groups[groupID]
+		if g == nil || g.isRemoved || g.hasDiverged || !g.mayVoteWith(g.view.Load(), h.getPeer(ownRequest.from)) {
+			return reply, kv.NewError(pb.Code_CODE_NOT_FOUND, "node_id=%d has no learner of group_id=%d", h.config.NodeID, groupID)
+		}
+		g.handleReady()
+		err = h.serveEntries(ctx, ownRequest, &reply)
+		return reply, err
+	})
+	*response = reply
+	return err
 }
 
 func (h *Host) serveEntries(_ context.Context, request, response *frame) (err error) {
@@ -41,7 +60,7 @@ func (h *Host) serveEntries(_ context.Context, request, response *frame) (err er
 	return err
 }
 
-// copyFloorEntries asks each peer that has set a vote floor for its entries. A started host refuses, and campaigns itself.
+// copyFloorEntries asks each peer that has set a vote floor for its entries. A running voter refuses, and campaigns itself.
 func (g *Group) copyFloorEntries() {
 	for _, result := range g.host.peerCheck.state.Load().peers {
 		if floor := result.floors[g.id]; floor != nil {

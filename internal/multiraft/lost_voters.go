@@ -121,10 +121,7 @@ func (s *checkState) requireSubstitutes() {
 				continue
 			}
 			for _, replicaID := range kv.ListReplicas(membership) {
-				if result, isQueried := s.peers[kv.GetNodeID(replicaID)]; isQueried && !result.isSkipped && !result.isRequired {
-					result.isRequired = true
-					s.peers[kv.GetNodeID(replicaID)] = result
-				}
+				s.requirePeer(kv.GetNodeID(replicaID))
 			}
 		}
 	}

@@ -91,6 +91,14 @@ func (r peerResult) isAwaited() bool { return r.isRequired && r.ends == nil }
 
 func (s *checkState) hasAwaitedPeer() bool { return len(s.awaitedNodeIDs) > 0 }
 
+// requirePeer makes nodeID required, unless it is skipped, removed or newer than the restart.
+func (s *checkState) requirePeer(nodeID kv.NodeID) {
+	if result, isQueried := s.peers[nodeID]; isQueried && !result.isSkipped && !result.isRequired {
+		result.isRequired = true
+		s.peers[nodeID] = result
+	}
+}
+
 func (s *checkState) isUnanswered(result peerResult) bool {
 	return result.isAwaited() || result.isRequired && (s.mayAwaitVoter(result) || s.hasOutdatedEnd(result))
 }
@@ -130,6 +138,7 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	}
 	modify(next)
 	next.requireSubstitutes()
+	next.requirePromotedLearners()
 	next.hasOnlySmallGroups = !next.hasLargeGroup()
 	for nodeID, result := range next.peers {
 		if result.needsSubstitutes || result.wasLostBeforeRestart {

@@ -9,8 +9,8 @@ import (
 // which have fenced it. The leader D has since replaced E with A, which has deposed D and committed an entry with B. If B followed D
 // while A is absent, D would commit another entry at that index. The answer of D names A, and so suspends B.
 //
-// Invariant: while a required peer has not answered, or after its loss, a store supports no leader that has not answered. While
-// the peer has not answered, that holds for a candidate too, whose answer lists the unapplied memberships in its log.
+// Invariant: while a required peer has not answered, or after its loss, a store supports no leader that has not answered. That
+// holds for a candidate too, whose answer lists the unapplied memberships in its log.
 
 // mayHaveUnknownVoters reports whether the invariant applies. Without a fencer, every peer is required.
 func (h *Host) mayHaveUnknownVoters(state *checkState) bool {
@@ -34,8 +34,7 @@ func (h *Host) queryUnansweredLeader(leaderID kv.NodeID) bool {
 func (g *Group) queryUnansweredCandidate(candidateID kv.NodeID) bool {
 	state := g.host.peerCheck.state.Load()
 	result := state.peers[candidateID]
-	return state.hasUnansweredPeer &&
-		(g.host.queryUnansweredLeader(candidateID) || result.isRecovering && result.ends[g.id].GetMembership() == nil)
+	return g.host.queryUnansweredLeader(candidateID) || state.hasUnansweredPeer && result.isRecovering && result.ends[g.id].GetMembership() == nil
 }
 
 // mayAttestUnansweredLeader reports whether the leader of term may be one that has not answered. A request for an attestation does

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -15,8 +16,11 @@ import (
 // A committed change is in the logs of a majority of the previous voters. The comparison reaches one of them, or else the local log
 // has the change, so the answers list the memberships in their logs that are not applied.
 //
-// Invariant: while a required peer and one of the newest known voters have not answered, a replica is suspended if an unapplied
-// membership has an awaited voter, or a majority that has not answered. As with floors, changes that a log gets later do not count.
+// Invariants, for which, as with floors, the changes that a log gets later do not count:
+//  1. While a required peer and one of the newest known voters have not answered, a replica is suspended if an unapplied membership
+//     has an awaited voter, or a majority that has not answered.
+//  2. A large membership allows a second faulty disk, which may be that of the voter that has applied it. A learner that it promotes
+//     is therefore required, and reports its log end. An awaited voter then suspends the replica even if all known ones have answered.
 
 // loggedMembership is a membership change in the local log.
 type loggedMembership struct {
@@ -72,11 +76,35 @@ func selectUnappliedMemberships(previous []*pb.Membership, end *pb.RaftLogEnd, i
 	})
 }
 
-// mayHaveNewerVoters reports whether the invariant suspends the replica, whose newest known voters are given. Promises end that, since
+// requirePromotedLearners upholds the first part of invariant 2.
+func (s *checkState) requirePromotedLearners() {
+	for _, reporter := range s.peers {
+		for groupID, memberships := range reporter.unappliedMemberships {
+			for _, learnerID := range reporter.ends[groupID].GetMembership().GetLearners() {
+				if slices.ContainsFunc(memberships, func(membership *pb.Membership) bool { return isLargePromotion(membership, learnerID) }) {
+					s.requirePeer(kv.GetNodeID(learnerID))
+				}
+			}
+		}
+	}
+}
+
+func isLargePromotion(membership *pb.Membership, learnerID kv.ReplicaID) bool {
+	return isLargeMembership(membership) && slices.Contains(membership.Voters, learnerID)
+}
+
+// mayVoteWith reports whether an unapplied large membership makes the replica, a learner in view, a voter beside one on p.
+func (g *Group) mayVoteWith(view *groupView, p *peer) bool {
+	return slices.ContainsFunc(view.unappliedMemberships, func(logged loggedMembership) bool {
+		return isLargePromotion(logged.membership, g.replicaID) && slices.Contains(logged.membership.Voters, kv.FindReplica(logged.membership, p.nodeID))
+	})
+}
+
+// mayHaveNewerVoters reports whether the invariants suspend the replica, whose newest known voters are given. Promises end that, since
 // their answers had no such change, and no earlier leader can commit one. Any goroutine may call it.
 func (g *Group) mayHaveNewerVoters(state *checkState, newest *voterSet) bool {
 	isUnanswered := func(result peerResult) bool { return result.isRecovering || result.ends[g.id].GetMembership() == nil }
-	if !state.hasUnansweredPeer || newest.selfMask == 0 || g.hasPromises.Load() || state.selectVoters(newest, isUnanswered) == 0 {
+	if !state.hasUnansweredPeer || newest.selfMask == 0 || g.hasPromises.Load() {
 		return false
 	}
 	isInDoubt := func(membership *pb.Membership) bool {
@@ -85,6 +113,9 @@ func (g *Group) mayHaveNewerVoters(state *checkState, newest *voterSet) bool {
 			return false
 		}
 		voters := g.newVoterSet(membership)
+		if state.selectVoters(newest, isUnanswered) == 0 {
+			return isLargeMembership(membership) && state.getAwaitedMask(voters) != 0
+		}
 		return state.getAwaitedMask(voters) != 0 || voters.hasAnyMajority(state.selectVoters(voters, isUnanswered))
 	}
 	return slices.ContainsFunc(g.view.Load().unappliedMemberships, func(logged loggedMembership) bool {

@@ -36,7 +36,7 @@ func (h *Host) listSharedLogEnds(p *peer, includesAll bool, membershipVersions m
 		}
 		view := g.view.Load()
 		voters := view.voters
-		isLagging := voters != nil && voters.version < membershipVersions[g.id]
+		isLagging := voters != nil && voters.version < membershipVersions[g.id] || !includesAll && g.mayVoteWith(view, p)
 		if !includesAll && !isLagging && !g.isRestoring.Load() && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
 			continue
 		}

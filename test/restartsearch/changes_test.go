@@ -9,8 +9,9 @@ import (
 
 // groupChange is what happens to the group before the partition of a rollback schedule.
 type groupChange struct {
-	eventCount  int32  // About the number of entries and campaigns that the change causes.
-	applyChange func() // It runs on its own goroutine, and draws no random number.
+	eventCount   int32    // About the number of entries and campaigns that the change causes.
+	participants []string // The stores that the change needs beside the leader and the suspects.
+	applyChange  func()   // It runs on its own goroutine, and draws no random number.
 }
 
 // drawChange selects the suspects, and a change that keeps them in the group.
@@ -38,20 +39,20 @@ func (s *rollback) drawChange(key groupKey) groupChange {
 	}
 	switch {
 	case kind == "none":
-		return groupChange{0, func() {}}
+		return groupChange{0, nil, func() {}}
 	case kind == "election" || kind == "split" && s.isMeta:
 		return s.drawElection(key, leader, drawElement(s.run, excludeHosts(voters, leader)...))
 	case kind == "split":
 		splitKey := drawElement(s.run, "m", "m", "x")
-		return groupChange{3, func() { s.splitRange(splitKey) }}
+		return groupChange{3, nil, func() { s.splitRange(splitKey) }}
 	case kind == "resize":
 		return s.drawResize(key, other)
 	case s.isMeta:
-		return groupChange{12, func() { s.replaceMember(other) }}
+		return groupChange{12, nil, func() { s.replaceMember(other) }}
 	case s.drawBool(selectValue(s.hasLag, 0.25, 0.6)):
-		return groupChange{4, func() { s.moveReplica(targetKey, other, spares[0]) }}
+		return groupChange{4, []string{other, spares[0]}, func() { s.moveReplica(targetKey, other, spares[0]) }}
 	}
-	return groupChange{6, func() {
+	return groupChange{6, []string{other, spares[0]}, func() {
 		s.moveReplica(targetKey, other, spares[0])
 		s.transferLeader(targetKey, spares[0])
 	}}
@@ -59,9 +60,9 @@ func (s *rollback) drawChange(key groupKey) groupChange {
 
 func (s *rollback) drawElection(key groupKey, leader, successor string) groupChange {
 	if !s.isMeta && s.drawBool(0.5) {
-		return groupChange{2, func() { s.transferLeader(targetKey, successor) }}
+		return groupChange{2, nil, func() { s.transferLeader(targetKey, successor) }}
 	}
-	return groupChange{2, func() {
+	return groupChange{2, nil, func() {
 		s.logStep("cut %s off from its peers", leader)
 		s.links.setFaults([]string{leader}, s.listHosts(s.isMeta), droppingLink)
 		s.waitForVoters(key, func([]string) bool { return s.monitor.getState(key).leaderHost != leader })
@@ -75,12 +76,12 @@ func (s *rollback) drawResize(key groupKey, removable string) groupChange {
 	switch {
 	case !s.isMeta:
 		s.replicaCount = voterCount
-		return groupChange{4, func() {
+		return groupChange{4, nil, func() {
 			s.setReplicaCount(voterCount)
 			waitForEnd()
 		}}
 	case voterCount == 5:
-		return groupChange{12, func() {
+		return groupChange{12, nil, func() {
 			s.addMember()
 			if retry.Sleep(s.ctx, 100*time.Millisecond) == nil {
 				s.addMember()
@@ -89,7 +90,7 @@ func (s *rollback) drawResize(key groupKey, removable string) groupChange {
 		}}
 	}
 	s.maxFaultyCount = 1
-	return groupChange{4, func() {
+	return groupChange{4, nil, func() {
 		s.removeNode(removable)
 		s.waitForVoters(key, func(voters []string) bool { return !slices.Contains(voters, removable) })
 	}}

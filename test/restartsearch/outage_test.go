@@ -15,6 +15,7 @@ type outages struct {
 	hasServed map[string]bool
 	// crashPartners has, for each host, those that were down at its crash or the reverse, and that have not run beside it since.
 	crashPartners map[string][]string
+	stopTime      time.Time // Of the last graceful stop.
 	removed       []string
 }
 
@@ -63,7 +64,8 @@ func (s *outages) crashSome() {
 		s.isStoppedGracefully[host] = false
 	}
 	for _, host := range s.listDown() {
-		if !s.isStoppedGracefully[host] {
+		// docs/known-issues.md has the wait for a store that has stopped gracefully just before the crash.
+		if !s.isStoppedGracefully[host] || time.Since(s.stopTime) < 5*time.Second {
 			s.crashPartners[host] = append(s.crashPartners[host], excludeHosts(s.listDown(), host)...)
 		}
 	}
@@ -75,9 +77,11 @@ func (s *outages) crashSome() {
 
 func (s *outages) stopVoter() {
 	if host := drawElement(s.run, intersectHosts(s.listRunning(), s.listVoters(s.findGroup(targetKey)))...); host != "" {
+		// A comparison that is still open may need another response from host, so the stop counts as a crash then.
+		s.isStoppedGracefully[host] = s.hasServed[targetKey]
 		clear(s.hasServed)
-		s.isStoppedGracefully[host] = true
 		s.stopNode(host)
+		s.stopTime = time.Now()
 	}
 }
 
@@ -163,7 +167,7 @@ func (s *outages) explainProgress(key groupKey, prefix string) (reason string) {
 		return "a majority of the members and every store run"
 	case s.hasServed[prefix]:
 		return "it has served since the last start or stop of a node"
-	case !slices.ContainsFunc(down, func(host string) bool {
+	case prefix == targetKey && !slices.ContainsFunc(down, func(host string) bool {
 		return !s.isStoppedGracefully[host] || len(intersectHosts(s.crashPartners[host], s.listVoters(key))) > 0
 	}):
 		return "a majority runs, and the other voters have stopped gracefully"

@@ -20,13 +20,15 @@ type diskImage struct {
 // rollback is a schedule in which the holders of some entries or votes are a bare majority, and the suspects among them lose those.
 type rollback struct {
 	*run
-	suspects []string // The nodes whose disks may be rolled back.
-	hasLag   bool     // The suspects miss the change.
-	leader   string   // The leader or candidate at the partition.
-	holders  []string // The side of the partition that has the leader and the suspects.
-	delayed  string   // A holder on the other side, whose messages from the leader are held, or "".
-	images   map[string][]diskImage
-	nodeIDs  map[string]kv.NodeID // From before the faults.
+	suspects     []string // The nodes whose disks may be rolled back.
+	hasLag       bool     // The suspects miss the change.
+	leader       string   // The leader or candidate at the partition.
+	holders      []string // The side of the partition that has the leader and the suspects.
+	delayed      string   // A holder that gets the writes only after the restart of the suspects, or "".
+	participants []string // Further holders, with which the change can finish during the partition.
+	witness      string   // A store that is rolled back beside the meta members, or "".
+	images       map[string][]diskImage
+	nodeIDs      map[string]kv.NodeID // From before the faults.
 	// faultyHosts have old or empty disks, or are declared lost. There are at most maxFaultyCount, a minority of every group.
 	faultyHosts    []string
 	maxFaultyCount int
@@ -43,6 +45,9 @@ func runRollback(r *run) {
 	s.reserveTimestamps()
 	if s.hasLag {
 		s.startLag(key)
+	}
+	if r.isMeta && r.drawBool(0.3) {
+		s.witness = drawElement(r, r.listHosts(false)...)
 	}
 	s.copyDisks("before the change")
 	s.startProbes()
@@ -66,15 +71,18 @@ func (s *rollback) startLag(key groupKey) {
 }
 
 func (s *rollback) copyDisks(name string) {
-	for _, suspect := range s.suspects {
-		s.images[suspect] = append(s.images[suspect], diskImage{name, s.findNode(suspect).CopyDisk()})
+	for _, host := range excludeHosts(append(slices.Clone(s.suspects), s.witness), "") {
+		s.images[host] = append(s.images[host], diskImage{name, s.findNode(host).CopyDisk()})
 	}
 }
 
 // partitionDuringChange runs change, and starts the partition at a random one of its entries and campaigns, or after its end.
 func (s *rollback) partitionDuringChange(key groupKey, change groupChange) {
 	var remainingCount atomic.Int32
-	if change.eventCount > 0 && s.drawBool(selectValue(s.hasLag, 0.2, 0.85)) {
+	if len(change.participants) > 0 && s.drawBool(0.25) {
+		s.participants = change.participants
+		remainingCount.Store(1)
+	} else if change.eventCount > 0 && s.drawBool(selectValue(s.hasLag, 0.2, 0.85)) {
 		remainingCount.Store(1 + s.random.Int32N(change.eventCount))
 	}
 	pause := s.drawMilliseconds(5, 300, 1500, 1500, 1500, 1500)
@@ -99,6 +107,9 @@ func (s *rollback) partitionDuringChange(key groupKey, change groupChange) {
 	})
 	select {
 	case <-partitioned:
+		if s.participants != nil {
+			s.sleep(300 * time.Millisecond)
+		}
 	case <-changed:
 		remainingCount.Store(0)
 		s.reserveTimestamps()
@@ -129,8 +140,8 @@ func (s *rollback) startPartition(parentKey, key groupKey, leader string) {
 	}
 	if s.drawBool(selectValue(s.hasLag, 0.15, 0.35)) {
 		s.delayed = drawElement(s.run, excludeHosts(s.holders[1:], s.suspects...)...)
-		s.holders = excludeHosts(s.holders, s.delayed)
 	}
+	s.holders = append(s.holders, excludeHosts(s.participants, s.holders...)...)
 	others := s.listOthers()
 	s.links.setFaults(s.holders, others, droppingLink)
 	s.links.setFaults(s.holders[:1], s.holders, linkFault{})
@@ -141,20 +152,18 @@ func (s *rollback) startPartition(parentKey, key groupKey, leader string) {
 	}
 	s.logStep("partition holders=%v from the others; voters=%v outgoing=%v is_cut_from_other_role=%t",
 		s.holders, s.monitor.listHosts(membership.Voters...), s.monitor.listHosts(membership.OutgoingVoters...), isServiceCut)
+	if s.drawBool(0.2) { // A slow disk delays the applies of its node, and lets a leader commit without its own sync.
+		host, delay := drawElement(s.run, leader, drawElement(s.run, s.listHosts(s.isMeta)...)), s.drawMilliseconds(50, 300)
+		s.logStep("  the syncs of %s take %v", host, delay)
+		s.findNode(host).SetSyncDelay(delay)
+	}
 	isStaggered := s.drawBool(selectValue(s.hasLag, 0.3, 0.75))
 	for _, host := range intersectHosts(others, s.monitor.listHosts(kv.ListReplicas(membership)...)) {
-		appendCount := drawElement(s.run, 0, 1, 1, 1, 2)
-		switch {
-		case host == s.delayed:
-			s.logStep("  the Raft messages from %s to %s are held", leader, host)
-			s.links.setFault(leader, host, linkFault{holdsMessages: true})
-		case isStaggered && appendCount > 0:
+		if appendCount := drawElement(s.run, 0, 1, 1, 1, 2); isStaggered && appendCount > 0 {
 			s.logStep("  %s still gets append_count=%d from %s, and can respond", host, appendCount, leader)
 			s.links.setFault(leader, host, linkFault{remainingAppendCount: appendCount})
-		default:
-			continue
+			s.links.setFault(host, leader, linkFault{})
 		}
-		s.links.setFault(host, leader, linkFault{})
 	}
 }
 
@@ -174,6 +183,10 @@ func (s *rollback) limitFaultyCount() {
 
 // addFaultyHost reports whether the fault model allows that the disk of host is faulty, and then counts it.
 func (s *rollback) addFaultyHost(host string) bool {
+	isVoter := func(key groupKey) bool { return slices.Contains(slices.Concat(s.monitor.listVoterSets(key)...), host) }
+	if !s.isMeta && !slices.Contains(s.suspects, host) && !slices.ContainsFunc(s.monitor.listGroups(false), isVoter) {
+		return true // A store that is no voter counts for no group.
+	}
 	if s.limitFaultyCount(); !slices.Contains(s.faultyHosts, host) && len(s.faultyHosts) < s.maxFaultyCount {
 		s.faultyHosts = append(s.faultyHosts, host)
 	}
@@ -182,6 +195,13 @@ func (s *rollback) addFaultyHost(host string) bool {
 
 func (s *rollback) writeOnHolders() {
 	s.sleep(s.drawMilliseconds(2, 20, 40))
+	if s.delayed != "" {
+		if s.drawBool(0.3) { // The operator gives up a leader that still runs.
+			s.declareHolderLost(s.leader)
+		}
+		s.logStep("hold the Raft messages from %s to %s", s.leader, s.delayed)
+		s.links.setFault(s.leader, s.delayed, linkFault{holdsMessages: true})
+	}
 	for range drawElement(s.run, 1, 1, 2) {
 		s.copyDisks("before a write")
 		timeout := 250 * time.Millisecond
@@ -196,7 +216,8 @@ func (s *rollback) writeOnHolders() {
 	s.sleep(s.drawMilliseconds(0, 0, 0, 0, 30, 300, 1200))
 }
 
-// failHolders crashes the suspects and rolls them back. The other holders crash with them, stop, or keep running.
+// failHolders crashes the suspects and rolls them back. The other holders crash with them, stop, or keep running. Sometimes further
+// nodes crash too, and restart at once.
 func (s *rollback) failHolders() {
 	crashed, stopped := slices.Clone(s.suspects), []string(nil)
 	keepsRunning := s.drawBool(0.25) || s.delayed != ""
@@ -209,10 +230,21 @@ func (s *rollback) failHolders() {
 			crashed = append(crashed, host)
 		}
 	}
-	s.crashNodes(crashed...)
+	var bystanders []string
+	if s.drawBool(selectValue(s.isMeta, 0.4, 0.15)) {
+		candidates := slices.Concat(s.listHosts(!s.isMeta), s.drawHosts(s.listOthers(), s.random.IntN(3)))
+		bystanders = excludeHosts(s.drawHosts(candidates, drawElement(s.run, 1, 2, 9)), s.witness)
+	}
+	s.crashNodes(slices.Concat(crashed, bystanders)...)
 	for _, suspect := range s.suspects {
 		s.rollBackDisk(suspect)
 	}
+	if s.witness != "" {
+		s.logStep("roll %s back to its image from at the partition", s.witness)
+		s.findNode(s.witness).RestoreDisk(s.images[s.witness][1].disk)
+		s.startNodes(s.witness)
+	}
+	s.startNodes(bystanders[min(len(bystanders), drawElement(s.run, 0, 0, 1)):]...)
 	for _, host := range stopped {
 		s.links.setFaults([]string{host}, s.listHosts(!s.isMeta), linkFault{})
 		s.stopNode(host)
@@ -236,113 +268,5 @@ func (s *rollback) rollBackDisk(host string) {
 	default:
 		s.logStep("roll %s back to its image from %s", host, image.name)
 		s.findNode(host).RestoreDisk(image.disk)
-	}
-}
-
-// runRestartSteps starts the suspects and connects them to the other side, among a random subset of further steps, in a random order.
-func (s *rollback) runRestartSteps() {
-	absent := excludeHosts(s.holders, s.suspects...)
-	optionalSteps := []struct {
-		probability float64
-		runStep     func()
-	}{
-		{1, func() { s.startNodes(s.suspects...) }},
-		{0.55, s.restartSuspect},
-		{0.25, s.restartSuspect},
-		{0.8, func() {
-			s.declareHolderLost(drawElement(s.run, append(intersectHosts(absent, []string{s.leader}), absent...)...))
-		}},
-		{0.3, func() { s.removeHolder(drawElement(s.run, absent...)) }},
-		{0.25, func() { s.connectHosts(s.suspects, s.drawHosts(s.listOthers(), 1+s.random.IntN(2))) }},
-		{0.15, func() { s.restartOther(drawElement(s.run, s.selectRunning(s.listOthers())...)) }},
-		{0.15, func() { s.returnHolder(drawElement(s.run, absent...)) }},
-		{0.3, func() { s.startWrite(targetKey) }},
-	}
-	var steps []func()
-	for _, step := range optionalSteps {
-		if s.drawBool(step.probability) {
-			steps = append(steps, step.runStep)
-		}
-	}
-	s.random.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
-	connectIndex := max(s.random.IntN(len(steps)+1), drawElement(s.run, 0, len(steps)))
-	steps = slices.Insert(steps, connectIndex, func() { s.connectHosts(s.suspects, s.listOthers()) })
-	if s.delayed != "" { // The leader steps down within a second, so the first steps are fixed and fast.
-		s.connectHosts(s.suspects, s.listOthers())
-		s.startNodes(s.suspects...)
-		s.sleep(s.drawMilliseconds(10, 30, 100, 300, 600))
-		s.logStep("deliver the held messages")
-		s.links.setFault(s.leader, s.delayed, linkFault{})
-		s.Network.ReleaseHeldFrames()
-		s.sleep(s.drawMilliseconds(20, 300))
-		s.logStep("cut %s off from the others", s.delayed)
-		s.links.setFaults([]string{s.delayed}, s.listOthers(), droppingLink)
-		s.links.setFaults([]string{s.delayed}, s.suspects, droppingLink)
-	}
-	for _, runStep := range steps {
-		runStep()
-		s.sleep(s.drawMilliseconds(5, 50, 700, 1500, 2500))
-		s.startProbes()
-	}
-	for range 3 { // The suspects and the other side may elect a leader.
-		s.sleep(1200 * time.Millisecond)
-		s.startWrite(targetKey)
-		s.startProbes()
-	}
-}
-
-func (s *rollback) connectHosts(left, right []string) {
-	s.logStep("connect %v with %v", left, right)
-	s.links.setFaults(left, right, linkFault{})
-}
-
-// restartSuspect sometimes rolls the disk back again, also to a state from after its first restart.
-func (s *rollback) restartSuspect() {
-	host := drawElement(s.run, s.suspects...)
-	switch {
-	case !s.findNode(host).IsRunning():
-	case s.drawBool(0.2):
-		s.stopNode(host)
-	default:
-		s.crashNodes(host)
-		if s.drawBool(0.3) {
-			s.rollBackDisk(host)
-		}
-	}
-	s.images[host] = append(s.images[host], diskImage{"before a later start", s.findNode(host).CopyDisk()})
-	s.startNodes(host)
-}
-
-func (s *rollback) restartOther(host string) {
-	if host != "" {
-		s.crashNodes(host)
-		s.startNodes(host)
-	}
-}
-
-// declareHolderLost leaves a store running. The operator must stop a meta member first.
-func (s *rollback) declareHolderLost(host string) {
-	if s.nodeIDs[host] != 0 && s.addFaultyHost(host) {
-		if s.isMeta {
-			s.crashNodes(host)
-		}
-		s.declareLost(host, s.nodeIDs[host])
-	}
-}
-
-// removeHolder removes no meta member, because the faulty ones might then be no minority.
-func (s *rollback) removeHolder(host string) {
-	if !s.isMeta && host != "" {
-		s.sleep(drawElement(s.run, 0, 3*time.Second)) // Meta may or may not know that the store is down.
-		s.removeNode(host)
-	}
-}
-
-// returnHolder starts a holder, and connects it with a random part of the nodes.
-func (s *rollback) returnHolder(host string) {
-	if host != "" {
-		peers := excludeHosts(s.listHosts(s.isMeta), host)
-		s.connectHosts([]string{host}, append(s.drawHosts(peers, s.random.IntN(3)), s.listHosts(!s.isMeta)...))
-		s.startNodes(host)
 	}
 }

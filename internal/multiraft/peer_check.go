@@ -81,6 +81,7 @@ type peerResult struct {
 	provisionalEnds map[uint64]*pb.RaftLogEnd // The ends whose floors the next answer replaces, because the peer is suspended.
 	promisedTerms   map[uint64]uint64         // The terms that the peer had synced before the answer that set its floor.
 	largeGroupTerms map[uint64]uint64         // Those of promisedTerms for which the end in that answer had a large membership.
+	promiseVersions map[uint64]uint64         // The highest voterSet.version for which each of largeGroupTerms counts.
 	unadoptedTerms  map[uint64]uint64         // The terms that a required peer has reported, and the local replicas have not reached.
 	recoveredNonce  uint64                    // Of the first process that has answered after its recovery, or 0.
 	round           uint64                    // The value of checkState.round before the last answered query.
@@ -352,6 +353,7 @@ func (r *peerResult) applyAnswer(
 	largeGroupTerms := maps.Clone(promisedTerms)
 	maps.DeleteFunc(largeGroupTerms, func(groupID, _ uint64) bool { return !hasLargeMembership(r.ends[groupID]) })
 	r.largeGroupTerms = mergeMaxima(previous.largeGroupTerms, largeGroupTerms)
+	r.promiseVersions = mergeMaxima(previous.promiseVersions, r.listPromiseVersions(largeGroupTerms, response.IsAwaitingPeer))
 	r.unappliedMemberships = map[uint64][]*pb.Membership{}
 	for groupID, end := range r.ends {
 		floor := previous.floors[groupID]

@@ -26,6 +26,8 @@ import (
 //     are no majority.
 //  2. A promise passes no fence, so the position in a later fence covers it, as it covers a Raft message.
 //  3. In a large group, a promise counts only from a voter that knows the group as large. No other reports an unfinished comparison.
+//  4. If that voter awaits a peer, its promise counts for no newer voters than it has applied. The peer may be one of those, and the voter
+//     then reports no unfinished comparison either.
 
 // maxPromisedTerm leaves room for later terms, as the bound on the term of a snapshot does.
 const maxPromisedTerm = math.MaxInt64 - 1
@@ -86,18 +88,33 @@ func (g *Group) WaivePromises(childID uint64) {
 }
 
 // getUnpromisedMask returns the queried voters that have not promised the skipped term. Beside a lost voter alone, no return ends the
-// wait, so invariant 3 does not apply, and a voter without a replica, which cannot promise, is omitted.
+// wait, so invariants 3 and 4 do not apply, and a voter without a replica, which cannot promise, is omitted.
 func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
 	skippedTerm, hasAwaitedVoter := g.skippedTerm.Load(), state.getAwaitedMask(voters) != 0
 	return state.selectVoters(voters, func(result peerResult) bool {
 		terms := result.promisedTerms
 		if hasAwaitedVoter && len(voters.replicaIDs) >= minLargeGroupSize {
+			if result.promiseVersions[g.id] < voters.version {
+				return true
+			}
 			terms = result.largeGroupTerms
 		} else if !hasAwaitedVoter && result.ends != nil && result.ends[g.id].GetIndex() == 0 {
 			return false
 		}
 		return skippedTerm == 0 || terms[g.id] < skippedTerm
 	})
+}
+
+// listPromiseVersions returns the bounds of invariant 4 for the promises of terms, which have preceded the answer with r.ends.
+func (r *peerResult) listPromiseVersions(terms map[uint64]uint64, isAwaitingPeer bool) map[uint64]uint64 {
+	versions := make(map[uint64]uint64, len(terms))
+	for groupID := range terms {
+		versions[groupID] = math.MaxUint64
+		if isAwaitingPeer {
+			versions[groupID] = getVersionNumber(r.ends[groupID].GetMembership())
+		}
+	}
+	return versions
 }
 
 // requestPromises sends the skipped term to the voters that have not promised it. The Raft message spares each a failed

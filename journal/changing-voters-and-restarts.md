@@ -30,7 +30,8 @@ A suspended replica now queries its leader, even one that has joined since the r
 | A store restarts and awaits a peer, and its disk lists a removed store | Voted at once | A response that names newer voters |
 | A store awaits a peer or has lost one, and gets a vote request | Voted at once | One query of the candidate |
 | A store restarts beside a lost voter of five that it needed | Served after every other voter had responded | Their promises too, which need direct links and cause one election |
-| The same in a cluster of version 1, at each later restart | Served | Every other voter, until the lost store returns or is removed |
+| Several stores crash with a restarted one, and only its fellow voter is declared lost | Served | The other absent stores too, or their declaration. `status` names them. |
+| A store restarts beside a lost voter of five in a cluster of version 1, at each later restart | Served | Every other voter, until the lost store returns or is removed |
 | A drain whose target awaits a down voter | Took the range down | That voter's return or repair, while the range serves |
 
 ## Cost without those faults
@@ -47,5 +48,6 @@ Measured in virtual time on five stores with one range and a round trip of about
 
 - Among three or four voters, a lost store and an old disk are no minority, whether or not the store runs. Among five, the promises beside a lost voter ignore unapplied changes, and a voter
   that has no replica yet, because no return would end those waits.
+- [Old disks on most of the former voters](bugs/old-disks-on-former-voters.md) lose a commit.
 - A restarted store that awaits no peer queries no candidate. By reading, two old disks that both lack the promotion of a fifth voter could still lose a commit, if one of the two stores had fences against
   the new voter and against every other holder of the promotion. No test or search has shown that.

@@ -122,7 +122,15 @@ func (l *leader) probeOriginalStore(ctx context.Context, request *pb.RegisterSto
 	if request.ProcessNonce == 0 || record == nil || record.Address != request.Address {
 		return nil
 	}
-	holder := findStoreProcess(ctx, l.server.pool.GetPeer(request.Address, transport.LaneBulk), record)
+	peer, startUptimeMs := l.server.pool.GetPeer(request.Address, transport.LaneBulk), l.clock.readUptimeMs()
+	holder := findStoreProcess(ctx, peer, record)
+	// The sender answers too, unless meta cannot reach it. A paused original gets as long as it would have before it counts as down.
+	for holder == nil && l.clock.readUptimeMs() < min(startUptimeMs, l.stores.getActivity(record.NodeId).contactUptimeMs)+downDelayMs {
+		if err := retry.Sleep(ctx, probeInterval/5); err != nil {
+			return err
+		}
+		holder = findStoreProcess(ctx, peer, record)
+	}
 	if holder == nil || holder.ProcessNonce == request.ProcessNonce {
 		return nil
 	}

@@ -88,6 +88,8 @@ type groupRecovery struct {
 	ledTerm        uint64        // The last term in which the replica led, since the node started.
 	skippedTerm    atomic.Uint64 // The term to which the replica has skipped since the node started, or 0.
 	hasPromises    atomic.Bool   // See lacksPromises, which may set it on any goroutine.
+	// mayBeForgottenSplit means that a split has added the replica, and may precede the restart. See WaivePromises.
+	mayBeForgottenSplit atomic.Bool
 	// followedIndex bounds the entries that another leader may have committed with this replica's acknowledgement.
 	followedIndex  uint64
 	followedNodeID kv.NodeID // The leader that sent the entry at followedIndex, or 0 if that is unknown.

@@ -31,3 +31,38 @@ func TestSecondRestartBesideALostVoterStillNeedsPromises(t *testing.T) {
 		})
 	})
 }
+
+// Node 1 is declared lost, but still leads. The old disk of node 2 lacks the split, so its replica of group 2 is newer than the start.
+func TestCommitOfALostLeaderSurvivesInAForgottenSplit(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.setRole(false)
+		parent := c.bootstrapGroup(1, c.listNodeIDs()...)
+		image := c.copyDisk(2)
+		c.splitGroup(parent)
+		c.lostNodeID.Store(1)
+		c.rejectLeaderQueries()
+		c.commitWithLostAcknowledgement(2, image)
+		c.requireCommitSurvives(2)
+	})
+}
+
+// The lost node 1 has returned, and the restarted node 2 has not needed promises in the group that splits.
+func TestLaterSplitBesideAReturnedVoterSkipsNoTerms(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.bootstrapGroup(1, 1, 3, 4)
+		c.bootstrapGroup(3, c.listNodeIDs()...) // It makes node 2 need promises at all.
+		c.nodes[2].crash(simnet.CrashSilently)
+		c.nodes[2].returnedPeerID = 1
+		c.startNodes(2)
+		time.Sleep(3 * time.Second)
+		checkNoError(t, c.changeReplicas(1, 2, 0))
+		checkNoError(t, c.changeReplicas(1, 5, 0))
+		c.waitForConvergence(1, time.Second)
+		c.splitGroup(c.waitForLeader(1, time.Second))
+		time.Sleep(3 * time.Second)
+		if term := c.findMachine(2, 2).group.GetTerm(); term > skippedTermCount {
+			t.Errorf("group_id=2 has term=%d: expected no skipped terms", term)
+		}
+	})
+}

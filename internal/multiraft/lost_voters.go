@@ -23,24 +23,26 @@ import (
 //  6. The FenceRecord keeps such a loss until the peer has returned and answered. A later process upholds invariants 2 and 4 for the
 //     groups that its disk does not list as large. The replicas of the others have stayed pending.
 //  7. A lost peer may still run, so a replica that has required it needs promises, unless the two and other lost voters are a majority.
-//  8. The lost peer stays pending itself while the FenceRecord cannot keep the loss, or a replica may lack those promises.
+//  8. The lost peer stays pending itself while the FenceRecord cannot keep the loss, or a replica may lack those promises. That
+//     includes the replica of a forgotten split, which exists once the node has caught up.
 
 // needsPromisesBesideLostVoter reports whether invariant 7 applies to the replica, whose newest known voters are given. It exempts
-// voters that a change since the start has set, because the lost peer may have returned long before.
+// voters that a change since the start has set, and a replica that the disk cannot have lost, because the lost peer may have returned
+// long before.
 func (g *Group) needsPromisesBesideLostVoter(state *checkState, voters *voterSet) bool {
-	if len(state.lostRequiredNodeIDs) == 0 || len(voters.replicaIDs) < minLargeGroupSize {
+	if len(state.lostRequiredNodeIDs) == 0 || len(voters.replicaIDs) < minLargeGroupSize ||
+		state.selectVoters(voters, func(result peerResult) bool { return result.needsSubstitutes }) == 0 ||
+		voters.hasAnyMajority(voters.selfMask|state.selectVoters(voters, func(result peerResult) bool { return result.isSkipped })) {
 		return false
 	}
-	isFromReplayedSplit := state.startupGroups[g.id].membership == nil && g.recovered.lastIndex > 0
-	return (isFromReplayedSplit || state.isUnconfirmed(g.id, voters)) &&
-		state.selectVoters(voters, func(result peerResult) bool { return result.needsSubstitutes }) != 0 &&
-		!voters.hasAnyMajority(voters.selfMask|state.selectVoters(voters, func(result peerResult) bool { return result.isSkipped }))
+	return state.isUnconfirmed(g.id, voters) || state.startupGroups[g.id].membership == nil && (g.mayBeForgottenSplit.Load() ||
+		state.selectVoters(voters, func(result peerResult) bool { return result.ends[g.id] != nil }) != 0)
 }
 
 // listPendingLostPeers upholds invariant 8. The next start then requires those peers again, and so their substitutes.
 func (h *Host) listPendingLostPeers(state *checkState, mayExtendRecord bool) []kv.NodeID {
 	lostIDs := slices.DeleteFunc(slices.Clone(state.lostRequiredNodeIDs), func(nodeID kv.NodeID) bool { return !state.peers[nodeID].needsSubstitutes })
-	if len(lostIDs) == 0 || mayExtendRecord && (state.hasOnlySmallGroups || h.isRecovered.Load() && !h.hasSuspendedReplica(state)) {
+	if len(lostIDs) == 0 || mayExtendRecord && h.HasCaughtUp() && !h.hasSuspendedReplica(state) {
 		return nil
 	}
 	return lostIDs

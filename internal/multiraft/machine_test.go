@@ -166,6 +166,7 @@ func (m *listMachine) ApplyCommands(index, term uint64, commands []Command) erro
 			if err != nil && !errors.Is(err, ErrReplicaRemoved) && !errors.Is(err, ErrGroupExists) {
 				return err
 			}
+			m.process.host.getLoop(m.groupID).groups[m.groupID].WaivePromises(childID)
 		} else if value == "refuse" {
 			commands[i].Result = errRefusedCommand
 		}

@@ -449,7 +449,9 @@ func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
 		switch {
 		case !isQueried: // The peer is newer than the restart, or is removed.
 		case result.ends == nil || state.isEndOutdated(result, g.id):
-			unknownMask, isInDoubt = unknownMask|1<<i, isInDoubt || result.isRequired
+			// A lost voter cannot report that an unanswered peer has replaced it.
+			isLost := isUnconfirmed && (result.needsSubstitutes || result.wasLostBeforeRestart)
+			unknownMask, isInDoubt = unknownMask|1<<i, isInDoubt || result.isRequired || isLost
 		case result.ends[g.id] == nil && isUnconfirmed:
 			// The disk may have lost the change that replaced this voter with the unanswered peer.
 			unknownMask, isInDoubt = unknownMask|1<<i, true

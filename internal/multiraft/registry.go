@@ -57,6 +57,7 @@ func (h *Host) AddGroup(
 	}
 	g.isClaimed, h.groups[groupID] = true, g
 	h.addedGroupCount.Add(1)
+	g.mayBeForgottenSplit.Store(h.isStarted.Load())
 	if !h.isStarted.Load() {
 		h.startupCheckpoints[groupID] = checkpoint
 	}

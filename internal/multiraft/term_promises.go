@@ -82,8 +82,12 @@ func (g *Group) lacksPromises(state *checkState, voters *voterSet) bool {
 func (g *Group) WaivePromises(childID uint64) {
 	g.host.groupMutex.RLock()
 	defer g.host.groupMutex.RUnlock()
-	if child, skippedTerm := g.host.groups[childID], g.skippedTerm.Load(); child != nil && skippedTerm != 0 && g.appliedTerm >= skippedTerm {
+	switch child, skippedTerm := g.host.groups[childID], g.skippedTerm.Load(); {
+	case child == nil:
+	case skippedTerm != 0 && g.appliedTerm >= skippedTerm:
 		child.hasPromises.Store(true)
+	case skippedTerm == 0 && g.host.isRecovered.Load() && !g.isSuspended(g.voters): // The same voters have needed no promise in g.
+		child.mayBeForgottenSplit.Store(false)
 	}
 }
 

@@ -167,7 +167,7 @@ func (g *Group) mayAwaitUnknownVoter(request *message) bool {
 // has named those or later ones, and then requests a query.
 func (g *Group) isSuspendedAmongNewerVoters(candidateID kv.NodeID, membershipVersion uint64) bool {
 	state := g.host.peerCheck.state.Load()
-	if !state.hasUnansweredPeer || g.host.fencer == nil { // Without a fencer, the node does not query every voter that an answer names.
+	if !state.maySuspend() || g.host.fencer == nil { // Without a fencer, the node does not query every voter that an answer names.
 		return state.hasUnansweredPeer
 	}
 	if newest := g.getNewestVoters(state, g.voters); newest.version >= membershipVersion {

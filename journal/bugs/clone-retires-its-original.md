@@ -4,7 +4,8 @@
 - **Symptom:** a copy of an idle store's directory started with the same `--advertise`, as on a cloned machine. The original gave up its id and its replicas. Two clones took a range's majority.
 - **Cause:** a registration with both the id and the address of a store counted as its restart. The copy was not old, so it began a new incarnation. Peers reported that to the
   advertised address, where the original took it for proof of a rollback.
-- **Fix:** each store process has a random nonce. Meta probes the address at such a registration, and rejects it if a process with the same token and another nonce responds.
-- **Limit:** if the address leads meta to the clone, as when both machines have one IP address, the clone counts as a restart. Its disk is then compared like any other.
+- **Fix:** each store process has a random nonce. Meta probes the address at such a registration, and rejects it if a process with the same token and another nonce responds. A model-run review showed
+  that one probe is too few, since an original may be paused for the copy. Meta now repeats it until a process responds, or the store counts as down.
+- **Limit:** if the address leads meta to the clone, as when both machines have one IP address, or if the original is unresponsive for over 3 s, the clone counts as a restart. Its disk is then compared like any other.
 - **Test:** `TestCloneOfAnIdleStoreExitsWithoutRetiringItsOriginal` fails without the fix.
-- **Cost:** one round trip at each start of a store, or 1 s if meta's connections to it are dropped silently.
+- **Cost:** one round trip at each start of a store, or up to 4 s if meta cannot reach it.

@@ -16,5 +16,12 @@
   | Among five voters, a needed voter that is declared lost is replaced by promises | It still led, and completed a quorum with the lost acknowledgement | `TestRemovedOrLostLeaderCountsNoLostAcknowledgement/lost` |
   | That voter stays pending until the promises are there | A second restart had fenced it, and needed none | `TestSecondRestartBesideALostVoterStillNeedsPromises` |
 
+- **Two more,** which a model-run review of those fixes showed on real processes:
+
+  | Rule | Loss without it | Test |
+  | --- | --- | --- |
+  | While any peer is awaited, a lost voter that was needed counts like an awaited one | Among three replicas, the lost store was a former voter, and the awaited one had replaced it | `TestOldDiskThatListsALostFormerVoterWaitsForTheCurrentVoters` |
+  | A split that may precede the restart needs the promises beside a lost voter too | The old disk lacked the split, so its new replica counted as one that had joined later | `TestCommitOfALostLeaderSurvivesInAForgottenSplit` |
+
 - **Test:** `TestRemovalOfTheOnlyHolderOfACommitKeepsItsDisk`, `TestAwaitedStoreCanBeDeclaredLostDuringItsRemoval`, `TestRemovalOfAReplacedStoreKeepsTheWaitForIt`. Each test here fails without its rule.
 - **Cost:** a range that waits for a dead store now needs `declare-lost` as well. See [the longer waits](../changing-voters-and-restarts.md#what-waits-longer).

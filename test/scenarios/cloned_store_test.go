@@ -6,7 +6,9 @@ import (
 
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/transport"
 )
 
 // The clone has the flags of the original, and a disk that is not old, because the cluster is idle.
@@ -28,6 +30,11 @@ func TestCloneOfAnIdleStoreExitsWithoutRetiringItsOriginal(t *testing.T) {
 		clone.Kill()
 		time.Sleep(4 * time.Second)
 		clone.RestoreDisk(original.CopyDisk())
+		// The original misses the first probe, as if its machine were paused for the copy.
+		pauseEndTime := time.Now().Add(1500 * time.Millisecond)
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodProbeStore && time.Now().Before(pauseEndTime)}
+		})
 		s.Require(clone.Start())
 		requireExit(s, clone, "this data directory is a copy")
 		time.Sleep(5 * time.Second)

@@ -92,7 +92,8 @@ func (g *Group) WaivePromises(childID uint64) {
 }
 
 // getUnpromisedMask returns the queried voters that have not promised the skipped term. Beside a lost voter alone, no return ends the
-// wait, so invariants 3 and 4 do not apply, and a voter without a replica, which cannot promise, is omitted.
+// wait, so invariants 3 and 4 do not apply, and a voter without a replica, which cannot promise, is omitted. That excepts a new split,
+// which the voter gets from the same leader as the local replica.
 func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
 	skippedTerm, hasAwaitedVoter := g.skippedTerm.Load(), state.getAwaitedMask(voters) != 0
 	return state.selectVoters(voters, func(result peerResult) bool {
@@ -102,7 +103,7 @@ func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
 				return true
 			}
 			terms = result.largeGroupTerms
-		} else if !hasAwaitedVoter && result.ends != nil && result.ends[g.id].GetIndex() == 0 {
+		} else if !hasAwaitedVoter && !g.mayBeForgottenSplit.Load() && result.ends != nil && result.ends[g.id].GetIndex() == 0 {
 			return false
 		}
 		return skippedTerm == 0 || terms[g.id] < skippedTerm

@@ -47,7 +47,7 @@ Measured in virtual time on five stores with one range and a round trip of about
 ## What remains
 
 - Among three or four voters, a lost store and an old disk are no minority, whether or not the store runs. Among five, the promises beside a lost voter ignore unapplied changes, and a voter
-  that has no replica yet, because no return would end those waits.
+  that has no replica yet, because no return would end those waits. The guarantees therefore still require that a lost node is stopped.
 - [Old disks on most of the former voters](bugs/old-disks-on-former-voters.md) lose a commit.
 - A restarted store that awaits no peer queries no candidate. By reading, two old disks that both lack the promotion of a fifth voter could still lose a commit, if one of the two stores had fences against
   the new voter and against every other holder of the promotion. No test or search has shown that.

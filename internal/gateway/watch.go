@@ -17,9 +17,9 @@ type feedPosition struct {
 	skipCount                  uint32
 }
 
-// hasSameConsumer reports whether p and other differ at most in their cursors.
+// hasSameConsumer reports whether p and other differ at most in their cursors and their ends.
 func (p feedPosition) hasSameConsumer(other feedPosition) bool {
-	other.options.After, other.skipCount = p.options.After, p.skipCount
+	other.options.After, other.options.Until, other.skipCount = p.options.After, p.options.Until, p.skipCount
 	return p == other
 }
 

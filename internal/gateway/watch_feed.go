@@ -173,7 +173,7 @@ func (f *changeFeed) seekPosition(position feedPosition) bool {
 		return true
 	}
 	changes, sentCount := f.batch.Changes, int(position.skipCount)-int(f.position.skipCount)
-	if !f.position.hasSameConsumer(position) || f.position.options.After != position.options.After || f.position.skipCount == 0 ||
+	if !f.position.hasSameConsumer(position) || f.position.options != position.options || f.position.skipCount == 0 ||
 		sentCount < 0 || sentCount >= len(changes) || changes[sentCount].CommitTS != changes[0].CommitTS {
 		return false
 	}

@@ -27,3 +27,17 @@ func TestSupersededFeedsShareAMemoryLimit(t *testing.T) {
 		t.Fatalf("parked_count=%d open_count=%d: expected the other consumer's feed, and the last 3 of this one", len(table.parked), len(table.open))
 	}
 }
+
+func TestFeedsOfAConsumerWithAMovingEndShareTheMemoryLimit(t *testing.T) {
+	table := &feedTable{open: map[*changeFeed]struct{}{}}
+	defer table.closeFeeds()
+	for afterTS := range client.Timestamp(10) {
+		feed, _ := newChangeFeed(nil, feedPosition{options: client.WatchOptions{After: afterTS, Until: 100 + afterTS}})
+		feed.batchSize.Store(maxSupersededSize / 2)
+		table.open[feed] = struct{}{}
+		table.parkFeed(feed, time.Hour)
+	}
+	if len(table.parked) != 3 {
+		t.Fatalf("parked_count=%d: expected the last 3", len(table.parked))
+	}
+}

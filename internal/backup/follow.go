@@ -42,8 +42,7 @@ type uploader struct {
 	// resumedBaseTS is that of the newest base at the start. Cluster version 2 could finish a base before the log had reached it.
 	resumedBaseTS kv.Timestamp
 
-	lastAttemptTS kv.Timestamp                // Of the last base that runBases has begun. A later one belongs to a process that has taken over.
-	leases        map[string]leaseObservation // By name. Only runBases uses it.
+	lastAttemptTS kv.Timestamp // Of the last base that runBases has begun. A later one belongs to a process that has taken over.
 
 	mutex      sync.Mutex
 	cursorTS   kv.Timestamp // The log is stored from logStartTS to it.
@@ -91,7 +90,7 @@ func (u *uploader) startBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.descriptor, u.guard = c.descriptor, &guardedStore{Store: u.Store, descriptor: c.descriptor, auditSignal: u.auditSignal}
+	u.descriptor, u.guard = c.descriptor, &guardedStore{Store: u.Store, descriptor: c.descriptor, auditSignal: u.auditSignal, checkCopy: u.checkCopy}
 	u.Store = u.guard
 	base, err := c.findOptionalBase(ctx, 0)
 	if err != nil {
@@ -104,6 +103,12 @@ func (u *uploader) startBackup(ctx context.Context) error {
 	// The location may be an empty mount point with a stray end record, or have received the descriptor of a concurrent first run.
 	if err := u.retryStorage(ctx, u.guard.checkDescriptor); err != nil {
 		return err
+	}
+	// The restorable timestamp can be that of a base, which a log of cluster version 2 has not reached.
+	if restorableTS := findBackupRecord(status, c.BackupID).GetRestorableTs(); restorableTS > u.resumedBaseTS {
+		if err := u.checkCopy(ctx, restorableTS); err != nil {
+			return err
+		}
 	}
 	record, err := c.readEndRecord(ctx)
 	if err != nil && !errors.Is(err, ErrDamaged) {

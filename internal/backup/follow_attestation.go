@@ -8,6 +8,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -24,9 +25,19 @@ var errHistoryChanged = errors.New("the cluster may have lost commits that the b
 
 // attestation is the JSON form of pb.BackupAttestation. Its zero value attests nothing.
 type attestation struct {
-	CursorTS   kv.Timestamp `json:"cursor_ts,string"`
-	MetaEpoch  uint32       `json:"meta_epoch"`
-	IncidentID uint64       `json:"incident_id"`
+	CursorTS       kv.Timestamp `json:"cursor_ts,string"`
+	MetaEpoch      uint32       `json:"meta_epoch"`
+	IncidentID     uint64       `json:"incident_id"`
+	ClusterVersion uint32       `json:"cluster_version"`
+}
+
+// checkLeader returns errHistoryChanged if response is that of a leader that ignores attestations, which no cluster can have after
+// the finalization that a records.
+func (a attestation) checkLeader(response *pb.BackupAttestation) error {
+	if response.ClusterVersion == 0 && a.ClusterVersion >= uint32(version.Version3) {
+		return fmt.Errorf("%w: it runs an earlier release, although it had finalized cluster version %d", errHistoryChanged, a.ClusterVersion)
+	}
+	return nil
 }
 
 // history is what the end record keeps to tell the present history of the cluster from an earlier one.
@@ -62,11 +73,14 @@ func (u *uploader) presentAttestation(ctx context.Context, request *pb.ReportBac
 	case err != nil:
 		return err
 	}
+	if err := presented.Attestation.checkLeader(response); err != nil {
+		return err
+	}
 	u.updateState(func() {
-		// The responses of concurrent reports arrive in any order, and a check or a leader of cluster version 2 gets an empty one.
+		// The responses of concurrent reports arrive in any order, and that of a check or of a leader of cluster version 2 has no cursor.
 		if current := &u.history; current.HistoryStartTS == presented.HistoryStartTS && response.CursorTs >= current.Attestation.CursorTS &&
 			response.MetaEpoch >= current.Attestation.MetaEpoch {
-			current.Attestation = attestation{response.CursorTs, response.MetaEpoch, response.IncidentId}
+			current.Attestation = attestation{response.CursorTs, response.MetaEpoch, response.IncidentId, response.ClusterVersion}
 		}
 	})
 	return nil

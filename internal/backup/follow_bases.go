@@ -91,6 +91,9 @@ func (u *uploader) takeBase(ctx context.Context) error {
 		if err := options.putObject(ctx, directory+uptimeRecordName, encodeJSON(uptimeRecord{uptimeMs})); err != nil {
 			return err
 		}
+		if err := u.updateLineage(ctx, &options); err != nil {
+			return err
+		}
 		if err := u.waitForLog(ctx, &options, u.lastAttemptTS); err != nil {
 			return err
 		}
@@ -100,6 +103,17 @@ func (u *uploader) takeBase(ctx context.Context) error {
 		u.reportEvent("stored a base with %d rows (%s) at %s", summary.RowCount, humanize.Bytes(uint64(summary.DataSize)), FormatTimestamp(summary.Timestamp))
 	}
 	return err
+}
+
+// updateLineage rewrites the descriptor if the cluster has been promoted since the backup began. A new base follows each promotion.
+func (u *uploader) updateLineage(ctx context.Context, job *Options) error {
+	status, err := job.fetchStatus(ctx, u.session)
+	if err != nil || status.Lineage.GetPromotionEpoch() <= u.descriptor.PromotionEpoch {
+		return err
+	}
+	updated := u.descriptor
+	updated.PromotionEpoch, updated.ReplacedClusterIDs = status.Lineage.PromotionEpoch, status.Lineage.ReplacedClusterIds
+	return job.putObject(ctx, descriptorName, encodeJSON(updated))
 }
 
 // waitForLog returns once the cursor has reached ts. The cursor's advance counts as progress of job.

@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/objectstore"
 	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -23,6 +25,8 @@ type guardedStore struct {
 	objectstore.Store
 	descriptor  descriptor
 	auditSignal chan struct{}
+	// checkCopy rejects an outdated copy of the backup, whose log has once reached storedTS.
+	checkCopy func(ctx context.Context, storedTS kv.Timestamp) error
 	// witnessName is the newest object that is known to be in the backup, or nil. Its presence proves the location as well.
 	witnessName atomic.Pointer[string]
 }
@@ -61,11 +65,40 @@ func (s *guardedStore) checkContinuity(ctx context.Context) error {
 	if hasWitness, err := s.hasWitness(ctx); hasWitness || err != nil {
 		return err
 	}
-	err := s.checkDescriptor(ctx)
-	if err == nil && s.witnessName.Swap(nil) != nil {
+	witnessName := s.witnessName.Load()
+	if err := s.checkDescriptor(ctx); err != nil || witnessName == nil {
+		return err
+	}
+	if entry, isLogObject := parseLogName(path.Base(*witnessName), s.descriptor.ClusterID); isLogObject {
+		if err := s.checkCopy(ctx, entry.untilTS); err != nil {
+			return err
+		}
+	}
+	if s.witnessName.CompareAndSwap(witnessName, nil) {
 		syncutil.SendSignal(s.auditSignal)
 	}
-	return err
+	return nil
+}
+
+// checkCopy returns an error if the location ends before storedTS, too early for the feed to fill the rest. It is then probably an older
+// copy below a mount point. To continue there would move the hold, and so give the real one a gap. The check ends with that hold.
+func (u *uploader) checkCopy(ctx context.Context, storedTS kv.Timestamp) error {
+	c := &catalog{Options: &u.Options, descriptor: u.descriptor}
+	record, err := c.readEndRecord(ctx)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	endTS, err := c.findLogEnd(ctx, record.EndTS)
+	if err != nil || endTS >= storedTS {
+		return err
+	}
+	status, err := u.fetchStatus(ctx, u.session)
+	hasHold := slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == kv.BackupHoldPrefix+c.BackupID })
+	if err != nil || !hasHold || endTS >= status.ReadSafePoint {
+		return err
+	}
+	return fmt.Errorf("%s ends at %s, although this backup has stored %s: mount the newer copy, or give it up with `perkv backup --unregister`",
+		u.Store.GetLocation(), FormatTimestamp(endTS), FormatTimestamp(storedTS))
 }
 
 // checkDescriptor returns errForeignBackup for another descriptor. It rewrites an absent or corrupt one if the witness is present.

@@ -2,7 +2,7 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -15,7 +15,7 @@ import (
 )
 
 // A restore of a continuous backup keeps a lease in its root, so that expiry keeps the objects that it has yet to read. The name is
-// lease-START-CLUSTER.json, with the first timestamp that the restore needs and its own cluster. Each renewal changes the content.
+// lease-START-CLUSTER.json, with the first timestamp that the restore needs and its own cluster. The content is the time of the last renewal.
 // A lease only prevents a failure: without one, the restore still finds out that an object is absent.
 const (
 	leasePrefix          = "lease-"
@@ -26,6 +26,7 @@ const (
 
 // restoreLease is the lease of one run of a restore. Its zero value is no lease.
 type restoreLease struct {
+	name      string
 	cancel    context.CancelFunc
 	goroutine sync.WaitGroup
 }
@@ -36,11 +37,12 @@ func (j *restoreJob) acquireLease(ctx context.Context, startTS kv.Timestamp) {
 	writeLease := func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, leaseCallTimeout)
 		defer cancel()
-		return j.Store.PutObject(ctx, name, encodeJSON(rand.Text()))
+		return j.Store.PutObject(ctx, name, encodeJSON(time.Now().UTC()))
 	}
 	if err := writeLease(ctx); err != nil {
 		j.reportEvent("a running `perkv backup --follow` may expire objects before this restore has read them: %v", err)
 	}
+	j.lease.name = name
 	ctx, j.lease.cancel = context.WithCancel(ctx)
 	j.lease.goroutine.Go(func() {
 		for retry.Sleep(ctx, leaseRenewalInterval) == nil {
@@ -57,6 +59,13 @@ func (j *restoreJob) stopLeaseRenewals() {
 	}
 }
 
+// releaseOwnLease leaves the leases that other runs have for other timestamps.
+func (j *restoreJob) releaseOwnLease(ctx context.Context) {
+	if j.stopLeaseRenewals(); j.lease.name != "" {
+		_ = j.Store.DeleteObject(ctx, j.lease.name) // It also lapses.
+	}
+}
+
 // releaseLeases deletes the leases of every run of this restore. It ignores failures, because a lease also lapses.
 func (j *restoreJob) releaseLeases(ctx context.Context) {
 	j.stopLeaseRenewals()
@@ -70,37 +79,29 @@ func (j *restoreJob) releaseLeases(ctx context.Context) {
 	}
 }
 
-// leaseObservation is the content of a lease, and the time at which the uploader first read that content.
-type leaseObservation struct {
-	content   string
-	firstTime time.Time
-}
-
-// findLeasedStart returns the earliest timestamp that a restore needs, or math.MaxUint64. It deletes each lease that it has seen
-// unchanged for HoldTTL, so it compares no clocks of different machines.
+// findLeasedStart returns the earliest timestamp that a restore needs, or math.MaxUint64. It deletes each lease whose time differs from
+// the present by HoldTTL. A wrong clock can thereby make a restore fail, but deletes nothing within the retention.
 func (u *uploader) findLeasedStart(ctx context.Context) (kv.Timestamp, error) {
 	names, err := u.listDirectory(ctx, "", leasePrefix)
 	if err != nil {
 		return 0, err
 	}
-	leasedTS, observations := kv.Timestamp(math.MaxUint64), map[string]leaseObservation{}
+	leasedTS := kv.Timestamp(math.MaxUint64)
 	for _, name := range names {
 		start, _, _ := strings.Cut(strings.TrimPrefix(name, leasePrefix), "-")
 		startTS, err := strconv.ParseUint(start, 10, 64)
 		if err != nil || !strings.HasPrefix(name, leasePrefix) {
 			continue
 		}
-		content, _ := u.getObject(ctx, name, maxDescriptorSize, nil) // An unreadable lease lapses too.
-		observation, isKnown := u.leases[name]
-		if !isKnown || observation.content != string(content) {
-			observation = leaseObservation{string(content), time.Now()}
+		var renewalTime time.Time // It stays zero if the lease is unreadable, which then lapses.
+		if err := u.readJSON(ctx, name, maxDescriptorSize, &renewalTime); isTransient(err) || errors.Is(err, context.Canceled) {
+			return 0, err
 		}
-		if observations[name] = observation; time.Since(observation.firstTime) < max(u.HoldTTL, minLeaseDuration) {
+		if time.Since(renewalTime).Abs() < max(u.HoldTTL, minLeaseDuration) {
 			leasedTS = min(leasedTS, startTS)
 		} else {
-			_ = u.Store.DeleteObject(ctx, name) // The observation keeps it lapsed.
+			_ = u.Store.DeleteObject(ctx, name) // It stays lapsed.
 		}
 	}
-	u.leases = observations
 	return leasedTS, nil
 }

@@ -212,3 +212,26 @@ func TestStandbyTakesNoUnmountedLocationForTheEndOfTheLog(t *testing.T) {
 		})
 	})
 }
+
+func TestOutdatedCopyBelowTheMountPointCausesNoGap(t *testing.T) {
+	for _, restartsUploader := range []bool{false, true} {
+		runFixture(t, newShortRetentionConfig(), func(f *fixture) {
+			mount := newMountPoint(f.store)
+			running := f.startUploaderOn(mount)
+			f.waitForBackup(f.fetchTimestamp())
+			outdated, copyTS := f.copyStore(), f.fetchTimestamp()
+			f.source.waitForStatus("GC has passed the copy", func(status *admin.Status) bool { return status.GCSafePoint > copyTS })
+			if restartsUploader {
+				requireSuccess(f.t, running.stopProcess())
+				requireError(f.t, f.startUploaderOn(outdated).waitForExit(), "mount the newer copy")
+			}
+			mount.mounted.Store(outdated)
+			outageTS := f.commitRows("a=1")
+			time.Sleep(10 * time.Second)
+			if mount.mounted.Store(f.store); restartsUploader {
+				f.startUploaderOn(mount)
+			}
+			f.requireOneWindow(outageTS)
+		})
+	}
+}

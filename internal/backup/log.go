@@ -61,9 +61,10 @@ func (e logEntry) encodeObject(buffer []byte, clusterID string, block []byte) []
 
 // logBlock is a valid change block.
 type logBlock struct {
-	encoded     []byte
-	changeCount int
-	dataSize    int64 // Of the keys and values.
+	encoded       []byte
+	changeCount   int
+	dataSize      int64       // Of the keys and values.
+	markerChanges []kv.Change // Those of MarkerKey.
 }
 
 func (b logBlock) listChanges() []kv.Change {
@@ -102,6 +103,9 @@ func (e logEntry) validateBlock(encoded []byte) (block logBlock, err error) {
 		remainder, isValid := kv.CutChange(unread, &change)
 		if !isValid || change.CommitTS < minCommitTS || change.CommitTS > e.untilTS || kv.ValidateRow(nil, change.Key, change.Value) != nil {
 			return block, fmt.Errorf("change %d is invalid or out of order", block.changeCount)
+		}
+		if kv.IsRestoreMarker(change.Key) {
+			block.markerChanges = append(block.markerChanges, change)
 		}
 		unread, minCommitTS, block.dataSize = remainder, change.CommitTS, block.dataSize+int64(len(change.Key)+len(change.Value))
 	}

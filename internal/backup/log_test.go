@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/faultstore"
 	"github.com/perkv/perkv/internal/testutil/testtier"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // A TiKV client can commit more than kv.MaxTransactionSize bytes.
@@ -60,6 +61,18 @@ func TestChainOmitsAnObjectThatTheOthersCover(t *testing.T) {
 		}
 		if chain, err := c.listChain(t.Context(), 5, 30); err != nil || !slices.Equal(chain.entries, expected) {
 			t.Errorf("chain=%+v error=%v: expected the entries %v", chain, err, expected)
+		}
+	}
+}
+
+func TestLeaderOfAnEarlierReleaseAfterAFinalizationChangesTheHistory(t *testing.T) {
+	for _, test := range []struct {
+		attestedVersion, leaderVersion uint32
+		expected                       error
+	}{{3, 0, errHistoryChanged}, {3, 3, nil}, {2, 0, nil}, {0, 0, nil}} {
+		err := attestation{ClusterVersion: test.attestedVersion}.checkLeader(&pb.BackupAttestation{ClusterVersion: test.leaderVersion})
+		if !errors.Is(err, test.expected) {
+			t.Errorf("test=%+v has the error %v", test, err)
 		}
 	}
 }

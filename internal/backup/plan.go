@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -125,16 +126,29 @@ func (c *catalog) verifyPlan(ctx context.Context, plan restorePlan) (int64, erro
 	}
 	var changeCount atomic.Int64
 	entries := plan.chain.entries
+	markerChanges := make([]kv.Change, len(entries)) // The last one of each object up to the target.
 	counter := progressCounter{report: c.ReportProgress, phase: PhaseVerifyLog, totalWeight: int64(len(entries))}
 	err := runInParallel(ctx, concurrency, len(entries), func(ctx context.Context, index int) error {
 		block, err := c.readLogBlock(ctx, entries[index])
 		if err != nil {
 			return fmt.Errorf("%w: to restore the time before it, pass --at %d", err, entries[index].afterTS)
 		}
+		for _, change := range block.markerChanges {
+			if change.CommitTS <= plan.targetTS {
+				markerChanges[index] = kv.Change{CommitTS: change.CommitTS, Value: bytes.Clone(change.Value)}
+			}
+		}
 		changeCount.Add(int64(block.changeCount))
 		counter.addProgress(1, block.dataSize)
 		return nil
 	})
+	for _, change := range slices.Backward(markerChanges) {
+		if err == nil && change.Value != nil {
+			err = fmt.Errorf("%w: at %s, its cluster held an unfinished restore: pass another time in --at", ErrDamaged, FormatTimestamp(plan.targetTS))
+		} else if change.CommitTS != 0 {
+			break
+		}
+	}
 	return changeCount.Load(), err
 }
 

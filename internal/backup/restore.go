@@ -52,6 +52,9 @@ func (j *restoreJob) runRestore(ctx context.Context, finish func(context.Context
 		return Summary{}, err
 	}
 	if err := j.claimCluster(ctx, plan); err != nil {
+		if errors.Is(err, ErrNotEmpty) || errors.Is(err, errOutdatedPlan) || errors.Is(err, errTakenOver) {
+			j.abandonTask(ctx)
+		}
 		return Summary{}, err
 	}
 	j.reporter = j.startReporter(ctx)
@@ -118,6 +121,11 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 		// This call proves the admin role before claimCluster ends a working run.
 		return plan, j.advanceOracle(ctx, resumed.appliedTS)
 	}
+	if resumed == nil {
+		if err := j.checkTargetHolds(ctx, status.Holds); err != nil {
+			return plan, err
+		}
+	}
 	plan, err = j.catalog.planRestore(ctx, j.task.targetTS, resumed)
 	if err != nil {
 		return plan, err
@@ -127,6 +135,10 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 	}
 	if resumed != nil && !j.follows {
 		j.reportEvent("continuing the unfinished restore to %s", FormatTimestamp(plan.targetTS))
+	} else if j.TargetTS != 0 {
+		if err := j.createTargetHold(ctx); err != nil {
+			return plan, err
+		}
 	}
 	if err := j.catalog.checkPromotion(ctx); err != nil && j.TargetTS == 0 {
 		j.reportEvent("%v", err)
@@ -135,13 +147,21 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 		j.acquireLease(ctx, plan.startTS)
 	}
 	if _, err := j.catalog.verifyPlan(ctx, plan); err != nil {
-		if resumed == nil {
-			j.releaseLeases(ctx)
+		if resumed == nil && errors.Is(err, ErrDamaged) {
+			j.abandonTask(ctx)
 		}
 		return plan, err
 	}
 	j.manifest = plan.base
 	return plan, j.advanceOracle(ctx, plan.targetTS)
+}
+
+// abandonTask deletes the lease and the hold of a run that no repetition can finish.
+func (j *restoreJob) abandonTask(ctx context.Context) {
+	j.releaseOwnLease(ctx)
+	if j.TargetTS != 0 {
+		j.deleteTargetHold(ctx, j.TargetTS)
+	}
 }
 
 func (j *restoreJob) advanceOracle(ctx context.Context, minimumTS kv.Timestamp) error {

@@ -298,7 +298,9 @@ func (r *disasterRun) runRestores() {
 	for _, window := range windows {
 		copied := startSite(r.t, testcluster.Config{})
 		_, err := observer.restoreInto(r.t.Context(), copied, window.FirstTS+r.random.Uint64N(window.LastTS-window.FirstTS+1), backup.Options{})
-		if requireSuccess(r.t, err); len(copied.readRows()) > 0 {
+		if err != nil {
+			requireError(r.t, err, "held an unfinished restore")
+		} else if len(copied.readRows()) > 0 {
 			r.requireSnapshot(copied, restoredTS)
 		}
 		copied.Close()

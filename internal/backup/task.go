@@ -2,9 +2,15 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
+	"time"
 
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
 )
 
@@ -65,12 +71,17 @@ func (j *restoreJob) resolveTask(current *marker) (restoreTask, error) {
 		recorded.backupID = requested.backupID
 		return recorded, nil
 	}
+	return requested, recorded.newMismatchError()
+}
+
+// newMismatchError rejects a run whose task differs from the recorded task t.
+func (t restoreTask) newMismatchError() error {
 	goal := "a standby"
-	if recorded.mode != modeFollow {
-		goal = "the time " + FormatTimestamp(recorded.targetTS)
+	if t.mode != modeFollow {
+		goal = "the time " + FormatTimestamp(t.targetTS)
 	}
-	return requested, fmt.Errorf("%w: its unfinished restore leads to %s: finish it with %s, or add --change-target to give that up",
-		ErrNotEmpty, goal, recorded.formatFlags())
+	return fmt.Errorf("%w: its unfinished restore leads to %s: finish it with %s, or add --change-target to give that up",
+		ErrNotEmpty, goal, t.formatFlags())
 }
 
 var errOutdatedPlan = errors.New("another restore has started or advanced while this one verified the backup: let that one finish")
@@ -91,4 +102,44 @@ func (j *restoreJob) checkPlan(plan restorePlan, current *marker) error {
 		return errOutdatedPlan
 	}
 	return nil
+}
+
+// Until the marker exists, a hold in the cluster records the --at of a restore in its name, because a verification can take hours. It
+// changes no row, and lapses by itself.
+const (
+	targetHoldPrefix = "restore-at/"
+	targetHoldTTL    = 24 * time.Hour
+)
+
+// checkTargetHolds returns an error if a run that has yet to claim the cluster had another time. With ChangesTarget, it deletes that hold.
+func (j *restoreJob) checkTargetHolds(ctx context.Context, holds []admin.Hold) error {
+	for _, hold := range holds {
+		text, hasPrefix := strings.CutPrefix(hold.Name, targetHoldPrefix)
+		recordedTS, err := strconv.ParseUint(text, 10, 64)
+		if !hasPrefix || err != nil || recordedTS == j.TargetTS {
+			continue
+		}
+		if !j.ChangesTarget {
+			return restoreTask{mode: modeAt, targetTS: recordedTS}.newMismatchError()
+		}
+		j.deleteTargetHold(ctx, recordedTS)
+	}
+	return nil
+}
+
+func (j *restoreJob) createTargetHold(ctx context.Context) error {
+	return j.retryStep(ctx, func(ctx context.Context) error {
+		currentTS, err := j.session.Meta.GetTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		return j.session.Client.CreateHold(ctx, fmt.Sprint(targetHoldPrefix, j.TargetTS), client.Timestamp(currentTS), targetHoldTTL)
+	})
+}
+
+// deleteTargetHold ignores a failure, because the end of a restore deletes every hold.
+func (j *restoreJob) deleteTargetHold(ctx context.Context, targetTS kv.Timestamp) {
+	_ = j.retryStep(ctx, func(ctx context.Context) error {
+		return j.session.Client.DeleteHold(ctx, fmt.Sprint(targetHoldPrefix, targetTS))
+	})
 }

@@ -2,10 +2,13 @@ package backup_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/faultstore"
@@ -125,11 +128,70 @@ func TestRepeatedRestoreNamesItsExpiredBase(t *testing.T) {
 		_, err := f.restoreInto(ctx, target, middleTS, onFirstProgress(backup.Options{}, backup.PhaseRestore, cancel))
 		requireErrorIs(f.t, err, context.Canceled)
 		f.options.FullInterval, f.options.Retention, f.options.HoldTTL = time.Hour, time.Minute, time.Minute
-		f.startUploader()
-		time.Sleep(2 * time.Minute) // The lease of the restore lapses after 3 minutes.
+		running := f.startUploader()
+		time.Sleep(2 * time.Minute) // The lease of the restore lapses after 3 minutes, although the backup restarts.
 		requireSuccess(f.t, f.verifyAt(middleTS))
-		waitUntil(f.t, "the first base has expired", func() bool { return f.listBackup().Bases[0].Timestamp > middleTS })
+		running.killProcess()
+		f.startUploader()
+		time.Sleep(90 * time.Second)
+		requireErrorIs(f.t, f.verifyAt(middleTS), backup.ErrNotCovered)
 		_, err = f.restoreInto(f.t.Context(), target, middleTS, backup.Options{})
 		requireError(f.t, err, "has expired or is unusable")
+	})
+}
+
+func TestRestoreThatIsInterruptedDuringItsVerificationKeepsItsTime(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.commitRows("price=old")
+		f.startBackup()
+		goodTS, badTS := f.commitRows("price=good"), f.commitRows("price=bad")
+		f.waitForBackup(badTS)
+		target := startSite(f.t, testcluster.Config{})
+		ctx, cancel := context.WithCancel(f.t.Context())
+		defer cancel()
+		_, err := f.restoreInto(ctx, target, goodTS, onFirstProgress(backup.Options{}, backup.PhaseVerify, cancel))
+		requireErrorIs(f.t, err, context.Canceled)
+		_, err = f.restoreInto(f.t.Context(), target, badTS, backup.Options{})
+		requireError(f.t, err, "finish it with --at")
+		_, err = f.restoreInto(f.t.Context(), target, goodTS, backup.Options{})
+		requireSuccess(f.t, err)
+		f.requireSourceRows(target, goodTS)
+		if holds := target.getStatus().Holds; slices.ContainsFunc(holds, func(hold admin.Hold) bool { return strings.HasPrefix(hold.Name, "restore") }) {
+			f.t.Fatalf("holds=%v: expected none of the restore", holds)
+		}
+	})
+}
+
+// The restore of a single backup by cluster version 2 protects no range, so the log has its marker and a part of its rows.
+func TestTimeAtWhichTheSourceHeldAnUnfinishedRestoreIsRejected(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.startBackup()
+		emptyTS := f.fetchTimestamp()
+		f.commitRows(backup.MarkerKey + "=unfinished")
+		partialTS := f.commitRows("a=1")
+		f.waitForBackup(partialTS)
+		f.commitRows("z=1")
+		finishedTS := f.commitRows(backup.MarkerKey)
+		f.waitForBackup(finishedTS)
+		requireError(f.t, f.verifyAt(partialTS), "held an unfinished restore")
+		requireError(f.t, f.verifyAt(finishedTS-1), "held an unfinished restore")
+		f.requireRestore(emptyTS)
+		f.requireRestore(finishedTS)
+	})
+}
+
+func TestBackupThatPrecedesThePromotionOfItsClusterPassesOnTheLineage(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.startBackup()
+		second := &fixture{t: f.t, source: startSite(f.t, testcluster.Config{}), store: faultstore.NewStore(), options: f.options}
+		second.startBackup()
+		f.startApplier(second.source.session)
+		second.source.waitForStandby(f.fetchTimestamp())
+		second.source.promoteStandby()
+		second.waitForLaterBase()
+		third, _ := second.startStandby(testcluster.Config{})
+		if third.promoteStandby(); third.getStatus().PromotionEpoch != 2 {
+			f.t.Fatalf("promotion_epoch=%d: expected 2", third.getStatus().PromotionEpoch)
+		}
 	})
 }

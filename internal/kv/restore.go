@@ -23,3 +23,6 @@ func CompareRestoreStates(a, b *pb.RestoreState) int {
 func NewReplacedState() *pb.RestoreState {
 	return &pb.RestoreState{RestoreTs: math.MaxUint64, Phase: pb.RestorePhase_RESTORE_PHASE_REPLACED}
 }
+
+// BackupHoldPrefix precedes the id of a continuous backup in the name of its hold.
+const BackupHoldPrefix = "backup/"

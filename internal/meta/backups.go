@@ -23,6 +23,7 @@ func (l *leader) receiveBackupReport(ctx context.Context, request *pb.ReportBack
 		return err
 	}
 	current := l.getState()
+	response.ClusterVersion = uint32(current.GetVersion().Active)
 	if err := current.CheckBackupAttestation(request); err != nil {
 		// The state of a deposed leader may lack the attested report. This leader's state has every report that it has confirmed.
 		return cmp.Or(waitForCallback(ctx, l.ConfirmLeadership), err)

@@ -10,9 +10,11 @@
   A restore never changes its backup. The first version let `--change-target` do that, which would have kept the second trigger behind a flag that the error recommended.
 - **Wrong first version:** it reported before each upload. A lost cluster then took the last second of commits with it, which the uploader had already read. A rerun of an
   earlier case on real processes showed that in 2 of 3 runs (`TestCommitThatTheBackupHasReadIsStoredAfterTheLossOfTheCluster`).
+- **A relative, found by a review:** a cluster that returned to its images and to the previous release passed, because that leader ignores attestations. The attestation now has
+  the cluster version, and such a leader after a finalization counts as a loss (`TestLeaderOfAnEarlierReleaseAfterAFinalizationChangesTheHistory`).
 - **Test:** `TestClusterThatReturnsToAnImageCausesAGapAndANewBase`, `TestIncidentThatLosesWritesCausesOneGap`, `TestRepeatedRestoreRejectsAnotherBackupOfItsCluster`.
   `TestRestartOfEveryNodeCausesNoGap` and `TestRecoveryOfMetaCausesNoGapInABackup` check for false gaps.
 - **Cost:** one more command of meta for each log object, and a request without a command for each read of changes. A backup that resumes after `--unregister` has a gap. A standby
   cannot move to another backup.
-- **Not covered:** a loss of which meta has no evidence, and the objects that are stored between a loss and the report of its incident. `peer_lost` causes no gap: it usually
+- **Not covered:** a loss of which meta has no evidence, a return to the previous release before the finalization, and the objects that are stored between a loss and the report of its incident. `peer_lost` causes no gap: it usually
   loses nothing, and a gap ends every standby.

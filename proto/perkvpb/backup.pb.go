@@ -150,7 +150,7 @@ type ReportBackupRequest struct {
 	IsRemoval bool                   `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"` // Deletes those records and their holds instead. It fails with CODE_NOT_FOUND if there is none.
 	// The response to an earlier report. The request fails with CODE_SNAPSHOT_TOO_OLD if the cluster may have lost commits since.
 	Attestation   *BackupAttestation `protobuf:"bytes,300,opt,name=attestation,proto3" json:"attestation,omitempty"`
-	IsCheckOnly   bool               `protobuf:"varint,301,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"` // The leader may check attestation, record nothing, and send an empty response.
+	IsCheckOnly   bool               `protobuf:"varint,301,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"` // The leader may check attestation, record nothing, and attest nothing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,12 +222,13 @@ func (x *ReportBackupRequest) GetIsCheckOnly() bool {
 
 // BackupAttestation is the response to a ReportBackupRequest. One with a cursor_ts of 0 attests nothing.
 type BackupAttestation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CursorTs      uint64                 `protobuf:"varint,1,opt,name=cursor_ts,json=cursorTs,proto3" json:"cursor_ts,omitempty"` // The record of the backup has at least this cursor, until meta_epoch rises.
-	MetaEpoch     uint32                 `protobuf:"varint,2,opt,name=meta_epoch,json=metaEpoch,proto3" json:"meta_epoch,omitempty"`
-	IncidentId    uint64                 `protobuf:"varint,3,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"` // The last incident that had lost writes, or 0.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CursorTs       uint64                 `protobuf:"varint,1,opt,name=cursor_ts,json=cursorTs,proto3" json:"cursor_ts,omitempty"` // The record of the backup has at least this cursor, until meta_epoch rises.
+	MetaEpoch      uint32                 `protobuf:"varint,2,opt,name=meta_epoch,json=metaEpoch,proto3" json:"meta_epoch,omitempty"`
+	IncidentId     uint64                 `protobuf:"varint,3,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`             // The last incident that had lost writes, or 0.
+	ClusterVersion uint32                 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // The active one. The response to a check has it too, so only a leader of version 2 sends 0.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupAttestation) Reset() {
@@ -277,6 +278,13 @@ func (x *BackupAttestation) GetMetaEpoch() uint32 {
 func (x *BackupAttestation) GetIncidentId() uint64 {
 	if x != nil {
 		return x.IncidentId
+	}
+	return 0
+}
+
+func (x *BackupAttestation) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -534,13 +542,14 @@ const file_perkvpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"is_removal\x18\x03 \x01(\bR\tisRemoval\x12C\n" +
 	"\vattestation\x18\xac\x02 \x01(\v2 .perkv.cluster.BackupAttestationR\vattestation\x12#\n" +
-	"\ris_check_only\x18\xad\x02 \x01(\bR\visCheckOnly\"p\n" +
+	"\ris_check_only\x18\xad\x02 \x01(\bR\visCheckOnly\"\x99\x01\n" +
 	"\x11BackupAttestation\x12\x1b\n" +
 	"\tcursor_ts\x18\x01 \x01(\x04R\bcursorTs\x12\x1d\n" +
 	"\n" +
 	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\x12\x1f\n" +
 	"\vincident_id\x18\x03 \x01(\x04R\n" +
-	"incidentId\"\xa9\x03\n" +
+	"incidentId\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xa9\x03\n" +
 	"\rRestoreRecord\x121\n" +
 	"\x05state\x18\x01 \x01(\v2\x1b.perkv.cluster.RestoreStateR\x05state\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12*\n" +

@@ -10,10 +10,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-const (
-	maxBackupCount   = 16
-	backupHoldPrefix = "backup/"
-)
+const maxBackupCount = 16
 
 // recordBackup applies request. Only progress renews the hold, so a backup that cannot upload stops holding back GC after the TTL,
 // however often it is restarted.
@@ -49,7 +46,7 @@ func (d Draft) recordBackup(request *pb.ReportBackupRequest) error {
 		if existing.BackupId == record.BackupId && !request.IsRemoval {
 			previous = existing
 		} else {
-			d.deleteHold(backupHoldPrefix + existing.BackupId)
+			d.deleteHold(kv.BackupHoldPrefix + existing.BackupId)
 		}
 	}
 	if d.Backups = others; request.IsRemoval {
@@ -57,7 +54,7 @@ func (d Draft) recordBackup(request *pb.ReportBackupRequest) error {
 	}
 	if record.CursorTs > previous.CursorTs {
 		// The backup learns from its feed that the safe point has passed its cursor.
-		_ = d.setHold(&pb.HoldRecord{Name: backupHoldPrefix + record.BackupId, Timestamp: record.CursorTs, ExpiryUptimeMs: d.UptimeMs + request.HoldTtlMs})
+		_ = d.setHold(&pb.HoldRecord{Name: kv.BackupHoldPrefix + record.BackupId, Timestamp: record.CursorTs, ExpiryUptimeMs: d.UptimeMs + request.HoldTtlMs})
 	}
 	if record.ProgressUptimeMs = previous.ProgressUptimeMs; record.RestorableTs > previous.RestorableTs {
 		record.ProgressUptimeMs = d.UptimeMs

@@ -37,3 +37,10 @@ such a transaction may have started before `complete_ts`.
 
 A descriptor travels in every route, so it cannot list the transactions above the commit index. It has their lowest commit timestamp, and the report lists each primary of the span from
 there on. That is a superset.
+
+## Checks
+
+| Run | Result |
+| --- | --- |
+| `TestAuditFindsNoViolation` on 3 shared cores: three replicas, 10 minutes of faults, `-round-duration 40s -audit-recoveries -old-meta-majority -raised-replica-count 5`, seed 1689102019, without an upgrade | It passed. Of 5,880 writes around the recoveries, 53 were lost and 86 partial, all within the report. |
+| `TestReportCoversTheRecordOfTheClients` and `TestRandomLossesOfStores`, seeds 7 to 126 | All passed. None had a failed write that took effect, and seeds 1 to 6 also pass without the fence, so only the scripted tests cover those two. |

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -50,7 +49,7 @@ func (r *Ranges) ApplyPlan(ctx context.Context, plan *Plan, onStep func(descript
 		return nil, fmt.Errorf("hold the timestamps in doubt: %w", err)
 	}
 	onStep(fmt.Sprintf("Rebuilding %d ranges", len(plan.Ranges)))
-	fenceTS, err := r.rebuildRanges(ctx, plan)
+	err := r.rebuildRanges(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +62,7 @@ func (r *Ranges) ApplyPlan(ctx context.Context, plan *Plan, onStep func(descript
 		return nil, err
 	}
 	onStep("Searching every range for incomplete transactions")
-	if err := r.fillReport(ctx, plan, cmp.Or(fenceTS, report.RecoveryTS), report); err != nil {
+	if err := r.fillReport(ctx, plan, report); err != nil {
 		return nil, fmt.Errorf("every key is served, but the search for incomplete transactions has not finished: %w", err)
 	}
 	if err := r.holdWindow(ctx, plan, report.CompleteTS); err != nil {
@@ -153,27 +152,27 @@ func summarizeRecovery(plan *Plan, report *Report) string {
 	return strings.Join(parts, ", ")
 }
 
-// rebuildRanges ends the transactions in flight, and returns their highest start timestamp. That is 0 only for a recovery that the previous
-// release has finished. The stores that supply data go first, so that an outdated copy outlasts the rebuild of the best one.
-func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan) (fenceTS kv.Timestamp, err error) {
+// rebuildRanges ends the transactions in flight, and creates the ranges of plan that do not exist yet. The stores that supply data go
+// first, so that an outdated copy outlasts the rebuild of the best one.
+func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan) error {
 	if _, err := r.waitForSurvivors(ctx, plan.Epoch, 0); err != nil {
-		return 0, err
+		return err
 	}
 	rebuildTS, err := r.cluster.Meta.GetTimestamp(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	record, err := r.recordRecovery(ctx, plan, rebuildTS, nil)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	stores, err := r.waitForSurvivors(ctx, plan.Epoch, record.FenceTs)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	restoreState, err := r.fetchRestoreState(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	requests := map[kv.NodeID]*pb.RebuildRangesRequest{}
 	for _, store := range stores {
@@ -211,10 +210,10 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan) (fenceTS kv.Time
 			}
 			return nil
 		}); err != nil {
-			return 0, explainConflict(err)
+			return explainConflict(err)
 		}
 	}
-	return record.FenceTs, nil
+	return nil
 }
 
 // fetchRestoreState returns the latest protection by a restore or a promotion of which meta knows, or nil. A source may have missed it.

@@ -30,8 +30,8 @@ type Audit struct {
 	IsAuditTruncated        bool         `json:"is_audit_truncated"`        // There were too many to check or to list, or GC has deleted some.
 	// IncompleteTransactions have records that contradict each other.
 	IncompleteTransactions []Transaction `json:"incomplete_transactions"`
-	// UnverifiedTransactions committed after the last commit that a span in doubt has kept, so they may have lost keys there. No record
-	// lists the keys of a transaction. They are the latest of UnverifiedTransactionCount.
+	// UnverifiedTransactions started before the rebuild of a span, and committed after the last commit that it has kept, so they may have
+	// lost keys there. No record lists the keys of a transaction. They are the earliest and the latest of UnverifiedTransactionCount.
 	UnverifiedTransactions     []Transaction `json:"unverified_transactions"`
 	UnverifiedTransactionCount int           `json:"unverified_transaction_count"`
 	// UnconfirmedTransactions may have been decided by log entries that no quorum is known to have accepted. Each may have been acknowledged,
@@ -60,7 +60,7 @@ const (
 	hasRebuiltRollback   recordKinds = 1 << 4 // A key in a rebuilt span is rolled back.
 	hasFencedRollback    recordKinds = 1 << 5 // A key outside those spans was rolled back after the fence.
 	hasUnconfirmedCommit recordKinds = 1 << 6 // The primary is in a rebuilt span, and has committed at or above its unconfirmed_ts.
-	hasLateCommit        recordKinds = 1 << 7 // The commit timestamp is above a PlannedRange.LastCommitTS.
+	hasLateCommit        recordKinds = 1 << 7 // The commit timestamp is above the last_commit_ts of a window whose rebuild followed the start.
 )
 
 func (k recordKinds) isCommitted() bool { return k&(hasCommit|hasSecondaryCommit) != 0 }
@@ -79,7 +79,8 @@ func (k recordKinds) mayHaveLostLiveKeys() bool {
 type transactionSearch struct {
 	*Audit
 	firstEpoch uint32
-	bounds     Bounds // Of the rebuilt spans.
+	bounds     Bounds        // Of the rebuilt spans.
+	windows    searchWindows // Of the rebuilt spans.
 
 	kindsByStartTS map[kv.Timestamp]recordKinds
 	// liveKeys maps each such key to the lowest start timestamp of its transactions.
@@ -87,12 +88,12 @@ type transactionSearch struct {
 	hasOmittedLiveKeys bool
 }
 
-// searchRanges checks the transactions that committed after a span's CompleteTS and started up to fenceTS, none of which has a lock. Its
-// second pass collects the keys.
-func (s *transactionSearch) searchRanges(ctx context.Context, r *Ranges, fenceTS, safePoint kv.Timestamp) error {
+// searchRanges checks the transactions that committed after a span's CompleteTS and started before its rebuild, none of which has a lock.
+// Its second pass collects the keys.
+func (s *transactionSearch) searchRanges(ctx context.Context, r *Ranges, safePoint kv.Timestamp) error {
 	s.AuditedAfterTS, s.kindsByStartTS = max(s.bounds.CompleteTS, safePoint), map[kv.Timestamp]recordKinds{}
 	s.IncompleteTransactions, s.UnverifiedTransactions, s.UnconfirmedTransactions = []Transaction{}, []Transaction{}, []Transaction{}
-	request, collectedCount := &pb.ScanTransactionsRequest{MinTs: s.bounds.CompleteTS, MaxStartTs: fenceTS}, 0
+	request, collectedCount := &pb.ScanTransactionsRequest{MinTs: s.bounds.CompleteTS, MaxStartTs: s.windows.getMaxRebuildTS()}, 0
 	if err := s.scanRecords(ctx, r, request, func(record *pb.TransactionRecord, kinds recordKinds) {
 		switch isCollected := record.CommitTs != 0 && record.CommitTs <= s.AuditedAfterTS; {
 		case s.kindsByStartTS[record.StartTs] != 0:
@@ -113,9 +114,10 @@ func (s *transactionSearch) searchRanges(ctx context.Context, r *Ranges, fenceTS
 }
 
 // selectTransactions sets the counts, and returns the ascending start timestamps for the second pass. Beyond maxListedCount, it omits the
-// unverified transactions first, and the earliest of each kind, because a survivor lacks the end of a log.
+// unverified transactions first, and then the unconfirmed ones. Of a kind it keeps both ends: the earliest directly follow a survivor's log,
+// and the latest precede the loss unless live ranges have committed since.
 func (s *transactionSearch) selectTransactions() []kv.Timestamp {
-	var urgent, unverified []kv.Timestamp
+	var urgent, unconfirmed, unverified []kv.Timestamp
 	for startTS, kinds := range s.kindsByStartTS {
 		if kinds.isCommitted() {
 			s.AuditedTransactionCount++
@@ -123,20 +125,25 @@ func (s *transactionSearch) selectTransactions() []kv.Timestamp {
 		if kinds&hasLateCommit != 0 && !kinds.isIncomplete() {
 			s.UnverifiedTransactionCount++
 		}
-		if kinds.isIncomplete() || kinds.mayHaveLostLiveKeys() || kinds&hasUnconfirmedCommit != 0 {
+		switch {
+		case kinds.isIncomplete() || kinds.mayHaveLostLiveKeys():
 			urgent = append(urgent, startTS)
-		} else if kinds&hasLateCommit != 0 {
+		case kinds&hasUnconfirmedCommit != 0:
+			unconfirmed = append(unconfirmed, startTS)
+		case kinds&hasLateCommit != 0:
 			unverified = append(unverified, startTS)
 		}
 	}
-	slices.Sort(urgent)
-	slices.Sort(unverified)
-	selected := slices.Concat(unverified, urgent)
-	omittedCount := max(len(selected)-maxListedCount, 0)
-	for _, startTS := range selected[:omittedCount] {
-		s.IsAuditTruncated, s.hasOmittedLiveKeys = true, s.hasOmittedLiveKeys || s.kindsByStartTS[startTS].mayHaveLostLiveKeys()
+	var selected []kv.Timestamp
+	for _, group := range [][]kv.Timestamp{urgent, unconfirmed, unverified} {
+		slices.Sort(group)
+		keptCount := min(len(group), maxListedCount-len(selected))
+		startIndex, endIndex := keptCount/2, keptCount/2+len(group)-keptCount
+		for _, startTS := range group[startIndex:endIndex] {
+			s.IsAuditTruncated, s.hasOmittedLiveKeys = true, s.hasOmittedLiveKeys || s.kindsByStartTS[startTS].mayHaveLostLiveKeys()
+		}
+		selected = slices.Concat(selected, group[:startIndex], group[endIndex:])
 	}
-	selected = selected[omittedCount:]
 	slices.Sort(selected)
 	return selected
 }
@@ -209,29 +216,30 @@ func (s *transactionSearch) scanRecords(
 	ctx context.Context, r *Ranges, request *pb.ScanTransactionsRequest, visit func(*pb.TransactionRecord, recordKinds),
 ) error {
 	return r.scanRanges(ctx, request, func(page *pb.ScanTransactionsResponse) {
-		window := mergeWindows(page.Range, s.firstEpoch)
+		windows := listWindows(page.Range, s.firstEpoch)
 		for _, record := range page.Records {
-			if kv.IsBeforeEnd(record.Key, page.ResumeKey) { // The next page repeats a later key.
-				visit(record, s.classifyRecord(record, window))
+			isInDoubt := record.CommitTs == 0 || s.windows.containsCommit(record, (*pb.RecoveryWindow).GetCompleteTs)
+			if isInDoubt && kv.IsBeforeEnd(record.Key, page.ResumeKey) { // The next page repeats a later key.
+				visit(record, s.classifyRecord(record, windows))
 			}
 		}
 	})
 }
 
-// classifyRecord takes a nil window for a record outside the rebuilt spans.
-func (s *transactionSearch) classifyRecord(record *pb.TransactionRecord, window *pb.RecoveryWindow) recordKinds {
+// classifyRecord takes the windows of the record's range, which are empty outside the rebuilt spans.
+func (s *transactionSearch) classifyRecord(record *pb.TransactionRecord, windows searchWindows) recordKinds {
 	kinds := recordKinds(1) << record.Kind
 	switch {
-	case kinds == hasRollback && window != nil:
+	case kinds == hasRollback && len(windows) > 0:
 		kinds |= hasRebuiltRollback
 	case record.IsAfterFence:
 		kinds |= hasFencedRollback
-	case kinds == hasCommit && window != nil && record.CommitTs >= window.UnconfirmedTs:
+	case kinds == hasCommit && windows.containsCommit(record, getLastConfirmedTS):
 		kinds |= hasUnconfirmedCommit
 	}
 	if record.CommitTs != 0 && record.CommitTs <= s.AuditedAfterTS { // GC may have deleted the record of its primary.
 		kinds |= hasCommit | hasLateCommit
-	} else if record.CommitTs > s.bounds.LastCommitTS {
+	} else if s.windows.containsCommit(record, (*pb.RecoveryWindow).GetLastCommitTs) {
 		kinds |= hasLateCommit
 	}
 	return kinds

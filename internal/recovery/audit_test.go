@@ -31,3 +31,27 @@ func TestLiveKeysBeyondTheLimitPutEveryKeyInDoubt(t *testing.T) {
 		t.Errorf("spans=%+v is_audit_truncated=%t: expected the whole key space, and the mark", spans, search.IsAuditTruncated)
 	}
 }
+
+func TestUnconfirmedTransactionsDoNotDisplaceAnIncompleteOneOrALiveKey(t *testing.T) {
+	search := &transactionSearch{Audit: &Audit{}, kindsByStartTS: map[kv.Timestamp]recordKinds{
+		1: hasSecondaryCommit, 2: hasRollback | hasRebuiltRollback | hasFencedRollback,
+	}}
+	for index := range kv.Timestamp(maxListedCount) {
+		search.kindsByStartTS[3+index] = hasCommit | hasUnconfirmedCommit
+	}
+	if selected := search.selectTransactions(); selected[0] != 1 || selected[1] != 2 || !search.IsAuditTruncated {
+		t.Errorf("selected[:2]=%v is_audit_truncated=%t: expected [1 2] and true", selected[:2], search.IsAuditTruncated)
+	}
+}
+
+// Live ranges commit during an outage, and only the transactions from before it can have lost keys.
+func TestCommitsDuringAnOutageDoNotDisplaceTheEarliestTransactions(t *testing.T) {
+	search := &transactionSearch{Audit: &Audit{}, kindsByStartTS: map[kv.Timestamp]recordKinds{}}
+	for startTS := range kv.Timestamp(2 * maxListedCount) {
+		search.kindsByStartTS[startTS] = hasCommit | hasLateCommit
+	}
+	const expectedTS = maxListedCount/2 - 1
+	if selected := search.selectTransactions(); selected[expectedTS] != expectedTS {
+		t.Errorf("selected[0]=%d: expected every start_ts from 0 to %d", selected[0], expectedTS)
+	}
+}

@@ -2,9 +2,7 @@ package recovery
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -16,15 +14,17 @@ import (
 const collectedWindowWarning = "a span is only known to be complete up to a timestamp below the GC safe point, so no consistent snapshot is " +
 	"left except in a backup, and the report cannot list every partial transaction"
 
-// fillReport resolves the locks of the transactions that started up to fenceTS, and then sets the spans, the bound and the audit of report.
-func (r *Ranges) fillReport(ctx context.Context, plan *Plan, fenceTS kv.Timestamp, report *Report) error {
+// fillReport resolves the locks of the transactions that started up to the fence, and then sets the spans, the bound and the audit of report.
+func (r *Ranges) fillReport(ctx context.Context, plan *Plan, report *Report) error {
 	report.Ranges = slices.Clone(plan.Ranges)
 	var earlier []PlannedRange
+	search := &transactionSearch{Audit: &report.Audit, firstEpoch: plan.getFirstEpoch()}
 	if err := r.scanRanges(ctx, &pb.ScanTransactionsRequest{ResolvesLocks: true}, func(page *pb.ScanTransactionsResponse) {
-		window := mergeWindows(page.Range, plan.getFirstEpoch())
-		if window == nil {
+		windows := listWindows(page.Range, search.firstEpoch)
+		if len(windows) == 0 {
 			return
 		}
+		search.windows = search.windows.includeWindows(windows)
 		var span *PlannedRange
 		if index := findOverlap(report.Ranges, page.Range); index >= 0 {
 			span = &report.Ranges[index]
@@ -35,18 +35,19 @@ func (r *Ranges) fillReport(ctx context.Context, plan *Plan, fenceTS kv.Timestam
 			})
 			span = &earlier[len(earlier)-1]
 		}
+		window := windows.mergeWindows()
 		span.CompleteTS, span.LastCommitTS, span.IsEmpty = window.CompleteTs, window.LastCommitTs, span.IsEmpty || window.IsEmpty
 	}); err != nil {
 		return err
 	}
 	report.Ranges = append(report.Ranges, earlier...)
 	bounds := Bounds{report.RecoveryTS, report.RecoveryTS}.includeRanges(report.Ranges)
-	search := &transactionSearch{Audit: &report.Audit, firstEpoch: plan.getFirstEpoch(), bounds: bounds}
+	search.bounds = bounds
 	status, err := r.fetchStatus(ctx)
 	if err != nil {
 		return err
 	}
-	if err := search.searchRanges(ctx, r, fenceTS, status.ReadSafePoint); err != nil {
+	if err := search.searchRanges(ctx, r, status.ReadSafePoint); err != nil {
 		return err
 	}
 	if status, err = r.fetchStatus(ctx); err != nil { // The safe point moves during the search if the limit on holds is reached.
@@ -78,19 +79,4 @@ func findOverlap(ranges []PlannedRange, descriptor *pb.RangeDescriptor) int {
 		return -1
 	}
 	return index
-}
-
-// mergeWindows returns the lowest bounds of the recoveries from firstEpoch on that have rebuilt the keys of descriptor, or nil if none has.
-func mergeWindows(descriptor *pb.RangeDescriptor, firstEpoch uint32) (merged *pb.RecoveryWindow) {
-	for _, window := range descriptor.RecoveryWindows {
-		// A window of the previous release has only complete_ts, and is at most as recent as the last rebuild.
-		if cmp.Or(window.Epoch, uint32(descriptor.Version>>epochVersionShift)) < firstEpoch {
-			continue
-		}
-		merged = cmp.Or(merged, &pb.RecoveryWindow{CompleteTs: math.MaxUint64, LastCommitTs: math.MaxUint64, UnconfirmedTs: math.MaxUint64})
-		merged.CompleteTs, merged.IsEmpty = min(merged.CompleteTs, window.CompleteTs), merged.IsEmpty || window.IsEmpty
-		merged.LastCommitTs = min(merged.LastCommitTs, max(window.LastCommitTs, window.CompleteTs))
-		merged.UnconfirmedTs = min(merged.UnconfirmedTs, cmp.Or(window.UnconfirmedTs, math.MaxUint64))
-	}
-	return merged
 }

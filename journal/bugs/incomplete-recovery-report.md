@@ -8,7 +8,7 @@
 | Up to 373 acknowledged batches were lost outside every span. | Their group's primary, a shared home, was in a rebuilt range. Any transaction with its primary there loses its other keys so. | Those keys are spans with `is_live`. | `TestKeyOfALiveRangeThatLosesACommitIsReported` |
 | A second plan's report lacked 6 or 7 of 13 damaged keys. | Meta kept only two timestamps of the unfinished recovery, and lost those in its own recovery. | Each range's window names its epoch. Meta and its witnesses keep the first unreported one. | `TestReportListsTheSpansOfAnUnfinishedRecovery` |
 | `complete_ts` was 0, and 137,290 transactions were unverified, although nothing was lost. | A survivor that could not register reported the state of its last flush. | The rebuild measures both bounds at the commit index. | `TestBoundsOfARestartedSurvivorCoverItsLog` |
-| A cut list had only the earliest transactions, and no mark. | | It keeps the latest, and sets `is_audit_truncated`. | `TestListBeyondItsLimitIsMarkedAndKeepsTheLatestTransactions` |
+| A cut list had only the earliest transactions, and no mark. | | It keeps [both ends](later-commits-displace-recovery-report.md), and sets `is_audit_truncated`. | `TestListBeyondItsLimitIsMarkedAndKeepsTheLatestTransactions` |
 | A listed transaction lacked a committed key. | That key still had its lock. | Locks are resolved before the search. The audit requires every key again. | `TestReportListsACommittedKeyThatStillHadItsLock` |
 | 64 `peer_lost` incidents left no entry for the recovery. | A full log dropped the newest incident. | It drops the least severe. | `TestSevereIncidentDisplacesALostPeerFromAFullLog` |
 

@@ -57,7 +57,7 @@ const (
 	hasRollback        recordKinds = 1 << pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_ROLLBACK
 	hasPrimaryLock     recordKinds = 1 << pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_PRIMARY_LOCK
 
-	hasRebuiltRollback   recordKinds = 1 << 4 // A key in a rebuilt span is rolled back.
+	hasRebuiltRollback   recordKinds = 1 << 4 // A key in a rebuilt span is rolled back, or a later rebuild may have lost that record.
 	hasFencedRollback    recordKinds = 1 << 5 // A key outside those spans was rolled back after the fence.
 	hasUnconfirmedCommit recordKinds = 1 << 6 // The primary is in a rebuilt span, and has committed at or above its unconfirmed_ts.
 	hasLateCommit        recordKinds = 1 << 7 // The commit timestamp is above the last_commit_ts of a window whose rebuild followed the start.
@@ -232,6 +232,8 @@ func (s *transactionSearch) classifyRecord(record *pb.TransactionRecord, windows
 	switch {
 	case kinds == hasRollback && len(windows) > 0:
 		kinds |= hasRebuiltRollback
+	case record.IsAfterFence && s.windows.hasEpochAfter(s.firstEpoch): // A later rebuild may have lost the rollback record of the primary.
+		kinds |= hasFencedRollback | hasRebuiltRollback
 	case record.IsAfterFence:
 		kinds |= hasFencedRollback
 	case kinds == hasCommit && windows.containsCommit(record, getLastConfirmedTS):

@@ -43,6 +43,13 @@ func (r *Ranges) fillReport(ctx context.Context, plan *Plan, report *Report) err
 	report.Ranges = append(report.Ranges, earlier...)
 	bounds := Bounds{report.RecoveryTS, report.RecoveryTS}.includeRanges(report.Ranges)
 	search.bounds = bounds
+	if plan.Unfinished != nil && search.windows.hasEpochAfter(search.firstEpoch) {
+		// A span may have rolled back commits that an earlier rebuild had lost, before its own window was measured. No such commit is at
+		// or below either bound.
+		for index := range report.Ranges {
+			report.Ranges[index].CompleteTS = min(report.Ranges[index].CompleteTS, max(plan.Unfinished.CompleteTS, bounds.CompleteTS))
+		}
+	}
 	status, err := r.fetchStatus(ctx)
 	if err != nil {
 		return err

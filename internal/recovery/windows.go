@@ -26,12 +26,12 @@ func listWindows(descriptor *pb.RangeDescriptor, firstEpoch uint32) (windows sea
 	return windows
 }
 
-// mergeWindows returns the lowest epoch, complete_ts and last_commit_ts of w, which is not empty, and its highest rebuild_ts.
+// mergeWindows returns the lowest complete_ts and last_commit_ts of w, which is not empty, and its highest epoch and rebuild_ts.
 func (w searchWindows) mergeWindows() *pb.RecoveryWindow {
-	merged := &pb.RecoveryWindow{Epoch: math.MaxUint32, CompleteTs: math.MaxUint64, LastCommitTs: math.MaxUint64, RebuildTs: w.getMaxRebuildTS()}
+	merged := &pb.RecoveryWindow{CompleteTs: math.MaxUint64, LastCommitTs: math.MaxUint64, RebuildTs: w.getMaxRebuildTS()}
 	for _, window := range w {
 		merged.CompleteTs, merged.LastCommitTs = min(merged.CompleteTs, window.CompleteTs), min(merged.LastCommitTs, window.LastCommitTs)
-		merged.Epoch, merged.IsEmpty = min(merged.Epoch, window.Epoch), merged.IsEmpty || window.IsEmpty
+		merged.Epoch, merged.IsEmpty = max(merged.Epoch, window.Epoch), merged.IsEmpty || window.IsEmpty
 	}
 	return merged
 }
@@ -53,6 +53,10 @@ func (w searchWindows) getMaxRebuildTS() (rebuildTS kv.Timestamp) {
 		rebuildTS = max(rebuildTS, window.RebuildTs)
 	}
 	return rebuildTS
+}
+
+func (w searchWindows) hasEpochAfter(epoch uint32) bool {
+	return slices.ContainsFunc(w, func(window *pb.RecoveryWindow) bool { return window.Epoch > epoch })
 }
 
 // containsCommit reports whether, for some window, record started up to its rebuild_ts and committed after its getLowerBound.

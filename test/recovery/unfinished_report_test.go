@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/recovery"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -68,4 +69,52 @@ func TestReportOmitsTransactionsThatStartedAfterTheRebuild(t *testing.T) {
 			})
 		})
 	}
+}
+
+// loseCommitOfLiveKey interrupts a recovery that has rebuilt the range of "a" without a commit record. The range of "z" then rolls back
+// its key of that transaction, and replicates later commits. It returns the lost commit's timestamp.
+func loseCommitOfLiveKey(s *scenario.Scenario, voters, spares []*testcluster.Node) kv.Timestamp {
+	splitOffLiveRange(s, voters, spares)
+	dropRaftMessages(s, func(from, to string) bool { return from == voters[2].Name && to == voters[0].Name })
+	commitTS := s.BeginTransaction("a", "lost", time.Second).LockKeys("a", "z").RequireCommit()
+	ranges := s.OpenRangeRecovery()
+	plan, err := ranges.CreatePlan(s.Context, destroyDisks(s, voters[1:]...))
+	s.Require(err)
+	interruptPlan(s, ranges, plan, "Searching")
+	s.WaitForLockCount(0)
+	for range 3 {
+		s.SetValues("after the rollback", "y")
+		time.Sleep(replicationDelay)
+	}
+	s.ExpectValues("before", "z")
+	return commitTS
+}
+
+func requireKeyInDoubt(s *scenario.Scenario, report *recovery.Report, key string, commitTS kv.Timestamp) {
+	s.T.Helper()
+	if !slices.ContainsFunc(report.Ranges, func(span recovery.PlannedRange) bool {
+		return kv.ContainsKey(&pb.RangeDescriptor{StartKey: span.StartKey, EndKey: span.EndKey}, []byte(key)) && span.CompleteTS < commitTS
+	}) {
+		s.T.Fatalf("ranges=%+v: expected key=%q to be in doubt before commit_ts=%d", report.Ranges, key, commitTS)
+	}
+}
+
+func TestSecondPlanReportsARollbackOfTheFirstInItsOwnSpan(t *testing.T) {
+	runWithSpareStores(t, 5, func(s *scenario.Scenario, voters, spares []*testcluster.Node) {
+		commitTS := loseCommitOfLiveKey(s, voters, spares)
+		requireKeyInDoubt(s, s.RecoverRanges(destroyDisks(s, spares...)...), "z", commitTS)
+		s.Network.SetFilter(nil)
+		startNodes(s, slices.Concat(voters[1:], spares)...)
+	})
+}
+
+// The only replica of the rebuilt range is lost, and with it the rollback record of the primary.
+func TestSecondPlanReportsALiveKeyWithoutTheRollbackOfItsPrimary(t *testing.T) {
+	runWithSpareStores(t, 5, func(s *scenario.Scenario, voters, spares []*testcluster.Node) {
+		commitTS := loseCommitOfLiveKey(s, voters, spares)
+		requireKeyInDoubt(s, s.RecoverRanges(destroyDisks(s, voters[0])...), "z", commitTS)
+		s.SetValues("in the empty range", "a")
+		s.Network.SetFilter(nil)
+		startNodes(s, voters...)
+	})
 }

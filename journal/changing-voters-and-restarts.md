@@ -40,9 +40,11 @@ Measured in virtual time on five stores with one range and a round trip of about
 
 | Operation | Before | After |
 | --- | --- | --- |
-| A replica move | 54 ms, 129 ms | 54 ms, 129 ms |
-| A follower's restart after a power loss, until it is healthy | 843 ms, 853 ms | 843 ms, 853 ms |
-| A restart of all stores after a power loss, until a commit | 402 ms, 452 ms | 404 ms, 457 ms |
+| A replica move | 54 ms, 129 ms | 49 ms, 129 ms |
+| A follower's restart after a power loss, until it is healthy | 843 ms, 853 ms | 866 ms, 874 ms |
+| A restart of all stores after a power loss, until a commit | 402 ms, 452 ms | 424 ms, 493 ms |
+
+The 20 ms came with the repeated [probe for a clone](bugs/clone-retires-its-original.md); the restarts took 843 and 404 ms before it.
 
 ## What remains
 

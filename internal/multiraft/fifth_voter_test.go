@@ -12,8 +12,9 @@ import (
 )
 
 // commitAfterFifthVoter makes node 1 commit the promotion of node 5 with nodes 2 and 3, and a value with nodes 2 and 5. Node 3 does not
-// learn that the promotion is committed, and node 5 does only if isPromotionKnown. It returns earlier images of nodes 1 and 2.
-func (c *testCluster) commitAfterFifthVoter(isPromotionKnown bool) map[kv.NodeID]diskImage {
+// learn that the promotion is committed, and node 5 does only if isPromotionKnown. It returns earlier images of nodes 1 and 2. The
+// second has the promotion if isPromotionInImage.
+func (c *testCluster) commitAfterFifthVoter(isPromotionKnown, isPromotionInImage bool) map[kv.NodeID]diskImage {
 	leader := c.bootstrapGroup(1, 1, 2, 3, 4)
 	images := map[kv.NodeID]diskImage{1: c.copyDisk(1), 2: c.copyDisk(2)}
 	var isPromotionSent, isReleased atomic.Bool
@@ -32,6 +33,10 @@ func (c *testCluster) commitAfterFifthVoter(isPromotionKnown bool) map[kv.NodeID
 	})
 	go func() { _ = leader.group.ChangeReplicas(c.t.Context(), 5, 0) }()
 	c.waitUntil(time.Second, "the promotion in an append", isPromotionSent.Load)
+	if isPromotionInImage {
+		time.Sleep(10 * time.Millisecond)
+		images[2] = c.copyDisk(2)
+	}
 	result := leader.startProposal("acknowledged")
 	time.Sleep(100 * time.Millisecond) // Nodes 2 and 5 acknowledge the value.
 	isReleased.Store(true)
@@ -58,7 +63,7 @@ func TestTwoFaultyDisksWaitForAnUnappliedFifthVoter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 5, func(t *testing.T, c *testCluster) {
 				c.setRole(false)
-				images := c.commitAfterFifthVoter(test.isPromotionKnown)
+				images := c.commitAfterFifthVoter(test.isPromotionKnown, false)
 				c.rollBackNode(2, images[2])
 				if test.isFenced {
 					c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{5: {NodeId: 2}}
@@ -78,4 +83,20 @@ func TestTwoFaultyDisksWaitForAnUnappliedFifthVoter(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Node 2 has a fence with every peer but the lost leader, and gets no response. Only its own log names the promotion.
+func TestOldDiskWaitsForTheFifthVoterThatOnlyItsLogPromotes(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.rollBackNode(2, c.commitAfterFifthVoter(true, true)[2])
+		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}, 4: {NodeId: 2}, 5: {NodeId: 2}}
+		c.lostNodeID.Store(1)
+		c.dropPositionQueries(func(*pb.RaftPositionRequest) bool { return true })
+		c.startNodes(2)
+		c.requireNoLeaderWithoutHolder(1, 5)
+		c.network.SetFilter(nil)
+		c.startNodes(5)
+		checkValues(t, c.waitForLeader(1, 20*time.Second), "acknowledged", "later")
+	})
 }

@@ -50,6 +50,7 @@ type checkState struct {
 
 	lostRequiredNodeIDs []kv.NodeID // The peers with needsSubstitutes or wasLostBeforeRestart. Ascending.
 	awaitedNodeIDs      []kv.NodeID // The required peers that have not answered. Ascending.
+	promotedNodeIDs     []kv.NodeID // The result of listPromotedNodes.
 	removedNodeIDs      []kv.NodeID // The stores that no group includes any more. Ascending.
 }
 
@@ -136,6 +137,7 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 		peers: maps.Clone(previous.peers), startupGroups: previous.startupGroups,
 		reportedVoters: previous.reportedVoters, reportedTerms: previous.reportedTerms,
 		round: previous.round, groupRounds: previous.groupRounds, removedNodeIDs: previous.removedNodeIDs,
+		promotedNodeIDs: previous.promotedNodeIDs,
 	}
 	modify(next)
 	next.requireSubstitutes()
@@ -164,8 +166,12 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 func (h *Host) startPeerCheck(
 	ctx context.Context, peers map[kv.NodeID]peerResult, startupGroups map[uint64]startupGroup,
 ) error {
+	promotedNodeIDs, err := h.listPromotedNodes()
+	if err != nil {
+		return classifyFailure(err)
+	}
 	h.peerCheck.updateState(func(state *checkState) {
-		state.startupGroups = startupGroups
+		state.startupGroups, state.promotedNodeIDs = startupGroups, promotedNodeIDs
 		maps.Copy(state.peers, peers)
 	})
 	h.markStartupPeers(startupGroups)

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -76,9 +77,39 @@ func selectUnappliedMemberships(previous []*pb.Membership, end *pb.RaftLogEnd, i
 	})
 }
 
-// requirePromotedLearners upholds the first part of invariant 2.
+// listPromotedNodes returns the nodes that the uncommitted entries of any log promote to voters of a large membership. The loops are
+// not running yet.
+func (h *Host) listPromotedNodes() (nodeIDs []kv.NodeID, err error) {
+	for _, groupID := range h.log.ListGroups() {
+		log := h.log.GetGroup(groupID)
+		_, _, commit := log.GetHardState()
+		if err := visitEntries(log, commit, math.MaxUint64, func(entry *raftpb.Entry) error {
+			if !isMembershipChange(entry) {
+				return nil
+			}
+			change, membership, err := decodeMembershipChange(entry.Data)
+			for _, single := range change.GetChanges() {
+				if single.GetType() == raftpb.ConfChangeAddNode && isLargeMembership(membership) {
+					nodeIDs = append(nodeIDs, kv.GetNodeID(single.GetNodeId()))
+				}
+			}
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return nodeIDs, nil
+}
+
+// requirePromotedLearners upholds the first part of invariant 2. The local log counts only if the node has needed some peer, since
+// its disk is otherwise known to be complete.
 func (s *checkState) requirePromotedLearners() {
 	for _, reporter := range s.peers {
+		if reporter.isRequired || reporter.needsSubstitutes || reporter.wasLostBeforeRestart {
+			for _, nodeID := range s.promotedNodeIDs {
+				s.requirePeer(nodeID)
+			}
+		}
 		for groupID, memberships := range reporter.unappliedMemberships {
 			for _, learnerID := range reporter.ends[groupID].GetMembership().GetLearners() {
 				if slices.ContainsFunc(memberships, func(membership *pb.Membership) bool { return isLargePromotion(membership, learnerID) }) {

@@ -8,4 +8,4 @@
   that one probe is too few, since an original may be paused for the copy. Meta now repeats it until a process responds, or the store counts as down.
 - **Limit:** if the address leads meta to the clone, as when both machines have one IP address, or if the original is unresponsive for over 3 s, the clone counts as a restart. Its disk is then compared like any other.
 - **Test:** `TestCloneOfAnIdleStoreExitsWithoutRetiringItsOriginal` fails without the fix.
-- **Cost:** one round trip at each start of a store, or up to 4 s if meta cannot reach it.
+- **Cost:** one round trip at each start of a store, about 20 ms more within 3 s of a crash, or up to 4 s if meta cannot reach it.

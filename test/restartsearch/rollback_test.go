@@ -20,15 +20,16 @@ type diskImage struct {
 // rollback is a schedule in which the holders of some entries or votes are a bare majority, and the suspects among them lose those.
 type rollback struct {
 	*run
-	suspects     []string // The nodes whose disks may be rolled back.
-	hasLag       bool     // The suspects miss the change.
-	leader       string   // The leader or candidate at the partition.
-	holders      []string // The side of the partition that has the leader and the suspects.
-	delayed      string   // A holder that gets the writes only after the restart of the suspects, or "".
-	participants []string // Further holders, with which the change can finish during the partition.
-	witness      string   // A store that is rolled back beside the meta members, or "".
-	images       map[string][]diskImage
-	nodeIDs      map[string]kv.NodeID // From before the faults.
+	suspects      []string // The nodes whose disks may be rolled back.
+	hasLag        bool     // The suspects miss the change.
+	leader        string   // The leader or candidate at the partition.
+	holders       []string // The side of the partition that has the leader and the suspects.
+	delayed       string   // A holder that gets the writes only after the restart of the suspects, or "".
+	participants  []string // Further holders, with which the change can finish during the partition.
+	nearWitnesses []string // A bare write quorum, which the other side cannot reach.
+	witness       string   // A store that is rolled back beside the meta members, or "".
+	images        map[string][]diskImage
+	nodeIDs       map[string]kv.NodeID // From before the faults.
 	// faultyHosts have old or empty disks, or are declared lost. There are at most maxFaultyCount, a minority of every group.
 	faultyHosts    []string
 	maxFaultyCount int
@@ -145,10 +146,17 @@ func (s *rollback) startPartition(parentKey, key groupKey, leader string) {
 	others := s.listOthers()
 	s.links.setFaults(s.holders, others, droppingLink)
 	s.links.setFaults(s.holders[:1], s.holders, linkFault{})
+	s.links.setFaults([]string{s.delayed}, s.suspects, droppingLink) // It must not learn the positions that the suspects lose.
 	s.Network.ReleaseHeldFrames()
 	isServiceCut := s.drawBool(selectValue(s.isMeta, 0.3, 0.85)) // Meta acknowledges nothing without the stores.
 	if isServiceCut {
 		s.links.setFaults(s.holders, s.listHosts(!s.isMeta), droppingLink)
+	}
+	if s.isMeta && !isServiceCut && s.drawBool(0.6) {
+		s.nearWitnesses = s.drawHosts(s.listHosts(false), 2)
+		farWitnesses := excludeHosts(s.listHosts(false), s.nearWitnesses...)
+		s.logStep("only the witnesses %v are on the side of the holders", s.nearWitnesses)
+		s.links.setFaults(slices.Concat(s.holders, s.nearWitnesses), slices.Concat(others, farWitnesses), droppingLink)
 	}
 	s.logStep("partition holders=%v from the others; voters=%v outgoing=%v is_cut_from_other_role=%t",
 		s.holders, s.monitor.listHosts(membership.Voters...), s.monitor.listHosts(membership.OutgoingVoters...), isServiceCut)
@@ -157,7 +165,7 @@ func (s *rollback) startPartition(parentKey, key groupKey, leader string) {
 		s.logStep("  the syncs of %s take %v", host, delay)
 		s.findNode(host).SetSyncDelay(delay)
 	}
-	isStaggered := s.drawBool(selectValue(s.hasLag, 0.3, 0.75))
+	isStaggered := s.drawBool(selectValue(s.hasLag || s.delayed != "", 0.25, 0.8))
 	for _, host := range intersectHosts(others, s.monitor.listHosts(kv.ListReplicas(membership)...)) {
 		if appendCount := drawElement(s.run, 0, 1, 1, 1, 2); isStaggered && appendCount > 0 {
 			s.logStep("  %s still gets append_count=%d from %s, and can respond", host, appendCount, leader)
@@ -242,6 +250,7 @@ func (s *rollback) failHolders() {
 	if s.witness != "" {
 		s.logStep("roll %s back to its image from at the partition", s.witness)
 		s.findNode(s.witness).RestoreDisk(s.images[s.witness][1].disk)
+		s.connectHosts([]string{s.witness}, slices.Concat(s.listOthers(), excludeHosts(s.listHosts(false), s.nearWitnesses...)))
 		s.startNodes(s.witness)
 	}
 	s.startNodes(bystanders[min(len(bystanders), drawElement(s.run, 0, 0, 1)):]...)
@@ -251,6 +260,7 @@ func (s *rollback) failHolders() {
 	}
 	s.links.setFaults(s.suspects, excludeHosts(s.holders, s.suspects...), droppingLink)
 	s.links.setFaults(s.suspects, s.listHosts(!s.isMeta), linkFault{})
+	s.links.setFaults(s.suspects, excludeHosts(s.nearWitnesses, s.witness), droppingLink)
 }
 
 // rollBackDisk prefers the image at the partition, the oldest that no record outside the holders can reveal.

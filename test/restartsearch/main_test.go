@@ -18,16 +18,17 @@ import (
 )
 
 var (
-	kindNames       = flag.String("kinds", defaultKindNames, `comma-separated kinds of schedule, or "all"`)
-	firstSeed       = flag.Uint64("first-seed", 1, "first seed to run")
-	seedCount       = flag.Uint64("seed-count", 12, "number of seeds of each kind")
-	seedStep        = flag.Uint64("seed-step", 1, "difference between consecutive seeds; with 4, all have the same voter count and cluster version")
-	repeatCount     = flag.Uint64("repeat-count", 1, "number of runs of each seed")
-	duration        = flag.Duration("duration", 0, "if positive, run seeds for this long instead")
-	processCount    = flag.Int("process-count", runtime.GOMAXPROCS(0), "number of seeds that run in parallel")
-	maxFailureCount = flag.Int64("max-failure-count", 10, "start no more seeds after this many failures")
-	logPath         = flag.String("log", "", "file for the log of the nodes, for a run of one seed")
-	isChild         = flag.Bool("child", false, "run -first-seed of -kinds in this process")
+	kindNames            = flag.String("kinds", defaultKindNames, `comma-separated kinds of schedule, or "all"`)
+	firstSeed            = flag.Uint64("first-seed", 1, "first seed to run")
+	seedCount            = flag.Uint64("seed-count", 12, "number of seeds of each kind")
+	seedStep             = flag.Uint64("seed-step", 1, "difference between consecutive seeds; with 4, all have the same voter count and cluster version")
+	repeatCount          = flag.Uint64("repeat-count", 1, "number of runs of each seed")
+	duration             = flag.Duration("duration", 0, "if positive, run seeds for this long instead")
+	processCount         = flag.Int("process-count", runtime.GOMAXPROCS(0), "number of seeds that run in parallel")
+	maxFailureCount      = flag.Int64("max-failure-count", 10, "start no more seeds after this many failures")
+	logPath              = flag.String("log", "", "file for the log of the nodes, for a run of one seed")
+	hasRunningLostStores = flag.Bool("running-lost-stores", false, "declare stores lost while they run, which the fault model excludes")
+	isChild              = flag.Bool("child", false, "run -first-seed of -kinds in this process")
 )
 
 const (
@@ -102,7 +103,8 @@ func TestRestartSearch(t *testing.T) {
 
 func runSeedProcess(kind scheduleKind, seed uint64) (output []byte, err error) {
 	command := exec.Command(os.Args[0], "-test.run=^TestRestartSearch$", "-test.timeout="+seedTimeout.String(), "-child",
-		"-kinds="+kind.name, fmt.Sprint("-first-seed=", seed), "-log="+*logPath)
+		"-kinds="+kind.name, fmt.Sprint("-first-seed=", seed), "-log="+*logPath,
+		fmt.Sprint("-running-lost-stores=", *hasRunningLostStores))
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=1GiB")
 	return command.CombinedOutput()
 }

@@ -101,10 +101,10 @@ func (s *rollback) restartOther(host string) {
 	}
 }
 
-// declareHolderLost leaves a store running. The operator must stop a meta member first.
+// declareHolderLost first ends the process, as the fault model requires.
 func (s *rollback) declareHolderLost(host string) {
 	if s.nodeIDs[host] != 0 && s.addFaultyHost(host) {
-		if s.isMeta {
+		if s.findNode(host).IsRunning() && (s.isMeta || !*hasRunningLostStores) {
 			s.crashNodes(host)
 		}
 		s.declareLost(host, s.nodeIDs[host])

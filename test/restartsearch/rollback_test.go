@@ -204,7 +204,7 @@ func (s *rollback) addFaultyHost(host string) bool {
 func (s *rollback) writeOnHolders() {
 	s.sleep(s.drawMilliseconds(2, 20, 40))
 	if s.delayed != "" {
-		if s.drawBool(0.3) { // The operator gives up a leader that still runs.
+		if s.drawBool(0.3) && *hasRunningLostStores && !s.isMeta {
 			s.declareHolderLost(s.leader)
 		}
 		s.logStep("hold the Raft messages from %s to %s", s.leader, s.delayed)

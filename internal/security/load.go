@@ -27,10 +27,10 @@ func LoadServerConfig(directory string, advertisedHosts ...string) (*tls.Config,
 }
 
 // LoadServiceConfigs returns the configurations with which a gateway or TiKV front end serves its callers and reaches
-// the cluster. Each handshake uses node.key if directory has one, and gateway.key otherwise.
+// the cluster. Each handshake uses gateway.key, unless directory has only node.key, which has every permission.
 func LoadServiceConfigs(directory string) (server, client *tls.Config, err error) {
 	loader, err := newCredentialLoader(directory, func() string {
-		if hasKey(directory, RoleNode.String()) {
+		if !hasKey(directory, gatewayName) && hasKey(directory, RoleNode.String()) {
 			return RoleNode.String()
 		}
 		return gatewayName

@@ -34,9 +34,16 @@ func (l *leader) updateFences(
 	return nil
 }
 
+// declareNodeLost also ends the node's maintenance, which would otherwise resume if the node returned.
 func (l *leader) declareNodeLost(ctx context.Context, request *pb.DeclareNodeLostRequest, _ *pb.Empty) error {
-	return l.proposeCommand(ctx,
-		&pb.MetaCommand{Command: &pb.MetaCommand_DeclareNodeLost{DeclareNodeLost: request.NodeId}})
+	err := l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_DeclareNodeLost{DeclareNodeLost: request.NodeId}})
+	current := l.getState()
+	maintenance := current.GetMaintenance(request.NodeId)
+	if err != nil || maintenance.GetExpiryUptimeMs() <= current.UptimeMs {
+		return err
+	}
+	ended := &pb.MaintenanceRecord{NodeId: request.NodeId, RequestTs: maintenance.RequestTs}
+	return l.proposeAdministration(ctx, current, &pb.AdministrationChange{Maintenance: ended})
 }
 
 // listWaitingStores returns the stores that are up and have yet to compare their logs with that of absent. The record of a stalled store

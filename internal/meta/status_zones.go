@@ -39,6 +39,10 @@ func listZoneProblems(current state.State) (problems []string) {
 	for _, nodeIDs := range memberZones {
 		memberCount += len(nodeIDs)
 	}
+	if memberCount == 2 {
+		problems = append(problems, "meta would not survive the loss of a zone, because it needs both of its 2 members: "+
+			"add a member in a third zone")
+	}
 	for _, zone := range slices.Sorted(maps.Keys(memberZones)) {
 		if nodeIDs := memberZones[zone]; zone != "" && memberCount >= 3 && 2*len(nodeIDs) >= memberCount {
 			problems = append(problems, fmt.Sprintf("meta would not survive the loss of zone %q, which has the members %v of %d: "+

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/perkv/perkv/internal/admin"
 )
@@ -38,6 +40,7 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 		if problem := status.FindLostMajority(); problem != "" {
 			fmt.Fprintf(os.Stderr, "A removal restores no range: %s.\n", problem)
 		}
+		printNewZoneProblems(operationContext, session, status.Problems)
 		if !c.Wait {
 			return c.printLine(report, "Removing node %d. It exits once it holds no replica.", node.NodeID)
 		}
@@ -47,4 +50,18 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 		}
 		return c.printLine(report, "Removed node %d.", node.NodeID)
 	})
+}
+
+// printNewZoneProblems prints each zone problem that formerProblems lacks. The removal has begun, so a failure only prints a message.
+func printNewZoneProblems(ctx context.Context, session *admin.Session, formerProblems []string) {
+	status, err := session.GetStatus(ctx)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "Check `perkv status` for zone problems: %v.\n", err)
+		return
+	}
+	for _, problem := range status.Problems {
+		if strings.Contains(problem, "would not survive the loss of") && !slices.Contains(formerProblems, problem) {
+			fmt.Fprintf(os.Stderr, "After this removal, %s.\n", problem)
+		}
+	}
 }

@@ -37,8 +37,11 @@ func (c *nodeMaintainCommand) Run(ctx context.Context) error {
 			return err
 		}
 		report := map[string]any{"node_id": node.NodeID, "address": node.Address, "maintenance_ttl_ms": c.TTL.Milliseconds()}
+		if c.TTL == 0 && node.MaintenanceTTLMS > 0 {
+			return c.printLine(report, "Ended the maintenance of node %d.", node.NodeID)
+		}
 		if c.TTL == 0 {
-			return c.printLine(report, "Node %d is not in maintenance.", node.NodeID)
+			return c.printLine(report, "Node %d was not in maintenance.", node.NodeID)
 		}
 		return c.printLine(report, "Node %d leads nothing and may stop. Its maintenance ends in %s, or with "+
 			"`perkv node maintain %[1]d --end`.", node.NodeID, c.TTL)

@@ -95,8 +95,19 @@ func (c *rangeMoveCommand) Run(ctx context.Context) error {
 			if stores[1].State != admin.StateUp {
 				return fmt.Errorf("store %d is %s: expected a store that is up in --to", stores[1].NodeID, stores[1].State)
 			}
+			if err := checkNoMaintenance(stores[1]); err != nil {
+				return err
+			}
 			return session.MoveReplica(ctx, c.Key.data, stores[0].NodeID, stores[1].NodeID)
 		})
+}
+
+// checkNoMaintenance returns an error if target, the store in --to, may stop at any time.
+func checkNoMaintenance(target admin.Node) error {
+	if target.MaintenanceTTLMS > 0 {
+		return fmt.Errorf("store %d is in maintenance: choose another --to, or run `perkv node maintain %[1]d --end`", target.NodeID)
+	}
+	return nil
 }
 
 type rangeTransferLeaderCommand struct {
@@ -107,6 +118,9 @@ type rangeTransferLeaderCommand struct {
 func (c *rangeTransferLeaderCommand) Run(ctx context.Context) error {
 	return c.changeRange(ctx, []string{c.To},
 		func(ctx context.Context, session *admin.Session, stores []admin.Node) error {
+			if err := checkNoMaintenance(stores[0]); err != nil {
+				return err
+			}
 			return session.TransferLeader(ctx, c.Key.data, stores[0].NodeID)
 		})
 }

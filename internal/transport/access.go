@@ -80,8 +80,8 @@ func (c *serverConnection) authorizeFrame(header FrameHeader) error {
 		}
 		if c.role < requiredRole {
 			return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
-				"method %d requires the %s role: the caller's certificate has the %s role",
-				header.Method, requiredRole, c.role)
+				"this request requires the %s role: the caller's certificate has the %s role (method=%d)",
+				requiredRole, c.role, header.Method)
 		}
 	}
 	if err := c.checkCallerEpoch(); err != nil {

@@ -19,6 +19,7 @@ import (
 // checkRoleOnOtherGatewayServers calls through HTTP/1.1 and grpc-go, which have other servers than newGatewayClient's.
 func checkRoleOnOtherGatewayServers(t *testing.T, cluster *localcluster.Cluster, tlsConfig *tls.Config, canWrite bool) {
 	t.Helper()
+	tlsConfig = convertToGatewayTLS(t, cluster, tlsConfig)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig.Clone(), DisableKeepAlives: true}}
 	jsonClient := pb.NewGatewayClient(httpClient, "https://"+cluster.GatewayAddress, connect.WithProtoJSON())
 	_, err := jsonClient.GetValues(t.Context(), &pb.GetValuesRequest{})

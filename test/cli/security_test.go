@@ -59,9 +59,20 @@ func issueCredentials(
 	return directory, config
 }
 
+// convertToGatewayTLS returns a copy of nodeTLS with the documented verification of a server, which accepts gateway.crt. It keeps nil.
+func convertToGatewayTLS(t *testing.T, cluster *localcluster.Cluster, nodeTLS *tls.Config) *tls.Config {
+	if nodeTLS == nil {
+		return nil
+	}
+	config, err := loadTLSConfig(cluster.CertsDirectory)
+	requireSuccess(t, err)
+	config.GetClientCertificate = nodeTLS.GetClientCertificate
+	return config
+}
+
 // newGatewayClient uses gRPC over TLS, or JSON over plaintext HTTP/1.1 if tlsConfig is nil.
 func newGatewayClient(t *testing.T, cluster *localcluster.Cluster, tlsConfig *tls.Config) gatewaypb.GatewayClient {
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig.Clone(), ForceAttemptHTTP2: true}}
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: convertToGatewayTLS(t, cluster, tlsConfig), ForceAttemptHTTP2: true}}
 	t.Cleanup(httpClient.CloseIdleConnections)
 	if tlsConfig == nil {
 		return gatewaypb.NewGatewayClient(httpClient, "http://"+cluster.GatewayAddress, connect.WithProtoJSON())

@@ -18,6 +18,6 @@ voter down, the right half needs this store, whose snapshot the excluded replica
 the proof for its keys (`TestSnapshotReplacesAnExcludedReplicaWithoutAQuorum`). It overrides an unfinished recovery too, because `apply` waits
 until that range is served. The other keys still need their own proof.
 
-**What remains.** The sender of that snapshot can be lost between the deletion and the installation. A snapshot of a range of which the store is
-still a member deletes the keys that have split off. A split's new range is dropped if the store already has a tombstone or a later replica of it.
+**What remains.** The sender of that snapshot can be lost between the deletion and the installation. A [snapshot that deletes the keys that have split
+off](bugs/snapshot-deletes-last-copy.md) has its proof before the transfer, so those ranges can be lost during it. A split's new range is dropped if the store already has a tombstone or a later replica of it.
 Each needs a running replica with newer data for at least a part of the keys.

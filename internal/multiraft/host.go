@@ -55,6 +55,9 @@ type Config struct {
 	// AdmitSnapshot, if not nil, returns an error unless the disk has space for sink, a result of ReceiveSnapshot. isRequired
 	// means that the group has no quorum without this node.
 	AdmitSnapshot func(sink SnapshotSink, isRequired bool) error
+	// CheckReplacement, if not nil, returns an error while another group may need data that sink, a result of ReceiveSnapshot, would delete.
+	// It runs off the event loops, after the splits in the replica's log are resolved.
+	CheckReplacement func(sink SnapshotSink) error
 	// RequestRemoval, if not nil, receives each initialized replica that a committed membership excludes, possibly many times. The
 	// replica keeps its log and its data until Group.CompleteRemoval. It must not block.
 	RequestRemoval func(StateMachine)

@@ -88,9 +88,7 @@ func VisitClosedLogs(config wal.Config, visit func(StoredLog) error) error {
 //
 // After an error of check, nothing has changed. An error of moveData stops the host.
 func (h *Host) RetireGroup(groupID uint64, check, moveData func(StoredLog) error) error {
-	h.groupMutex.RLock()
-	g := h.groups[groupID]
-	h.groupMutex.RUnlock()
+	g := h.findRegisteredGroup(groupID)
 	if g == nil {
 		return nil
 	}
@@ -104,13 +102,7 @@ func (h *Host) RetireGroup(groupID uint64, check, moveData func(StoredLog) error
 		}
 		for g.appendDetachedEntries() {
 		}
-		stored := newStoredLog(g.log, g.stateMachine)
-		if err := check(stored); err != nil {
-			return false, err
-		}
-		g.stopReplica()
-		err := moveData(stored)
-		return g.checkError(err), err
+		return g.transferData(check, g.stopReplica, moveData)
 	})
 	if !isStopped {
 		return err
@@ -125,4 +117,53 @@ func (h *Host) RetireGroup(groupID uint64, check, moveData func(StoredLog) error
 		return struct{}{}, nil
 	})
 	return err
+}
+
+// DetachStateMachine is RetireGroup for a member of a live group, which keeps its id, its log, its term and its vote. It continues as an
+// uninitialized replica until a snapshot arrives.
+func (h *Host) DetachStateMachine(groupID uint64, check, moveData func(StoredLog) error) error {
+	g := h.findRegisteredGroup(groupID)
+	if g == nil {
+		return nil
+	}
+	isDetached, err := callOnLoop(h.ctx, g.loop, func() (bool, error) {
+		if g.openReplica(); g.isRemoved || g.stateMachine == nil {
+			return false, nil
+		}
+		for g.appendDetachedEntries() {
+		}
+		g.handleReady() // restartRaft requires it.
+		return g.transferData(check, g.detachStateMachine, moveData)
+	})
+	if !isDetached {
+		return err
+	}
+	return h.flushApplication()
+}
+
+func (h *Host) findRegisteredGroup(groupID uint64) *Group {
+	h.groupMutex.RLock()
+	defer h.groupMutex.RUnlock()
+	return h.groups[groupID]
+}
+
+// transferData calls check, stopApplying and moveData, and reports whether all have succeeded. The replica is initialized.
+func (g *Group) transferData(check func(StoredLog) error, stopApplying func(), moveData func(StoredLog) error) (bool, error) {
+	stored := newStoredLog(g.log, g.stateMachine)
+	if err := check(stored); err != nil {
+		return false, err
+	}
+	stopApplying()
+	err := moveData(stored)
+	return g.checkError(err), err
+}
+
+// detachStateMachine reverses attachStateMachine.
+func (g *Group) detachStateMachine() {
+	g.stateMachine, g.appliedIndex, g.appliedTerm, g.checkpointIndex = nil, 0, 0, 0
+	g.setMembership(nil)
+	g.restartRaft()
+	g.host.groupMutex.Lock()
+	defer g.host.groupMutex.Unlock()
+	g.isClaimed = false
 }

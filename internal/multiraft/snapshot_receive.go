@@ -147,6 +147,11 @@ func (s *incomingSnapshot) receiveTransfer() error {
 			return err
 		}
 	}
+	if checkReplacement := s.host.config.CheckReplacement; checkReplacement != nil {
+		if err := checkReplacement(sink); err != nil {
+			return err
+		}
+	}
 	var chunks chunkAssembler
 	for sequence := uint64(1); ; {
 		s.results <- false

@@ -195,7 +195,7 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan) error {
 		}}
 		if rebuilt.Range.Membership = kv.NewMembership(planned.StoreID); !planned.IsEmpty {
 			rebuilt.SourceRangeId, rebuilt.SourceEntry = planned.SourceRangeID, &pb.EntryId{Term: planned.LastTerm, Index: planned.LastIndex}
-			rebuilt.ReplacedIndex = planned.ReplacedIndex
+			rebuilt.ReplacedIndex, rebuilt.IsSourceMember = planned.ReplacedIndex, planned.IsSourceMember
 		}
 		if request := requests[planned.StoreID]; request != nil { // Otherwise the store was drained after an earlier call.
 			request.Ranges = append(request.Ranges, rebuilt)

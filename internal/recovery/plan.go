@@ -72,6 +72,8 @@ type PlannedRange struct {
 	LastIndex     uint64     `json:"last_index"`
 	// ReplacedIndex, if not 0, is the index from which the source's log is void, because a later term has committed an entry there.
 	ReplacedIndex uint64 `json:"replaced_index,omitempty"`
+	// IsSourceMember means that the source belongs to a live range, has missed its split, and gets a snapshot after the rebuild.
+	IsSourceMember bool `json:"is_source_member,omitempty"`
 	// CompleteTS is the timestamp up to which the source has every commit of the span. It is 0 for an empty range. The rebuild may raise
 	// it and LastCommitTS, because a store that waits for meta has not replayed its log.
 	CompleteTS kv.Timestamp `json:"complete_ts,string"`

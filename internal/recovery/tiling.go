@@ -123,8 +123,16 @@ func (s *survivors) hasMajority(g *group) bool {
 
 // isUsable reports whether the recovery can apply every log that leads to the data of c. It must not end a member of a live range.
 func (c *candidate) isUsable() bool {
-	isMember := kv.FindReplica(c.group.membership, c.storeID) == c.replicaID
-	return (!c.group.isLive || !isMember) && (c.parent == nil || c.parent.isUsable())
+	return !c.isLiveMember() && (c.parent == nil || c.parent.isUsable())
+}
+
+func (c *candidate) isLiveMember() bool {
+	return c.group.isLive && kv.FindReplica(c.group.membership, c.storeID) == c.replicaID
+}
+
+// isAwaitingSnapshot reports whether c is a member of a live range that no log will split, and whose data another survivor can replace.
+func (c *candidate) isAwaitingSnapshot() bool {
+	return c.isLiveMember() && c.HasRejectedSnapshot && c.Range.Version < c.group.committed.Version
 }
 
 // getReplacedIndex returns the lowest index in the log of c at which a later term has committed an entry, or 0. A later term alone proves
@@ -200,12 +208,16 @@ func (s *survivors) selectRanges() (ranges []PlannedRange, excluded []Replica, e
 			continue
 		case owner == nil:
 			planned.IsEmpty, planned.StoreID = true, s.selectEmptyRangeStore()
-		case !owner.source.isUsable():
+		case !owner.source.isUsable() && !owner.source.isAwaitingSnapshot():
 			return nil, nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "the best copy of %s is on store %d, in a replica that a live range has yet to "+
-				"split: if this lasts, restart that store", planned.FormatSpan(), owner.source.storeID)
+				"split: if this lasts, restart that store, and if it does not serve, run `perkv node declare-lost` for each lost store",
+				planned.FormatSpan(), owner.source.storeID)
 		default:
 			source := owner.source
-			excluded, planned.ReplacedIndex = source.appendExcluded(excluded), source.getReplacedIndex()
+			planned.IsSourceMember, planned.ReplacedIndex = source.isAwaitingSnapshot(), source.getReplacedIndex()
+			if !planned.IsSourceMember {
+				excluded = source.appendExcluded(excluded)
+			}
 			planned.StoreID, planned.SourceRangeID, planned.CompleteTS = source.storeID, source.group.rangeID, source.CompleteTs
 			planned.LastTerm, planned.LastIndex, planned.LastCommitTS = source.LastEntry.GetTerm(), source.LastEntry.GetIndex(), source.LastCommitTs
 		}

@@ -81,6 +81,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		UpdateFences:         s.updateFences,
 		Resumption:           resumption,
 		RequestRemoval:       s.excluded.addReplica,
+		CheckReplacement:     s.checkReplacement,
 		RecordDiscard:        s.recordDiscard,
 		MayExtendFenceRecord: func() bool { return s.features.IsActive(version.ExtendedFenceRecord) },
 		RelocatesAllLogs:     s.config.RelocatesAllLogs,

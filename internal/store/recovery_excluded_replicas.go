@@ -38,9 +38,9 @@ type excludedReplicas struct {
 	isRecoveryFinished atomic.Bool // From the last response to a heartbeat, and false before the first.
 	wakeup             chan struct{}
 
-	mutex sync.Mutex
-	// replacements has an entry for each replica, with the snapshots of newer ranges that it has blocked.
-	replacements map[*replica]map[kv.RangeID]blockedSnapshot
+	mutex        sync.Mutex
+	replicas     map[*replica]bool
+	replacements map[kv.RangeID]blockedSnapshot // The snapshots that any local replica has blocked.
 }
 
 type blockedSnapshot struct {
@@ -49,15 +49,15 @@ type blockedSnapshot struct {
 }
 
 func newExcludedReplicas() *excludedReplicas {
-	return &excludedReplicas{wakeup: make(chan struct{}, 1), replacements: map[*replica]map[kv.RangeID]blockedSnapshot{}}
+	return &excludedReplicas{wakeup: make(chan struct{}, 1), replicas: map[*replica]bool{}, replacements: map[kv.RangeID]blockedSnapshot{}}
 }
 
 // addReplica implements multiraft.Config.RequestRemoval.
 func (e *excludedReplicas) addReplica(stateMachine multiraft.StateMachine) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if r := stateMachine.(*replica); e.replacements[r] == nil {
-		e.replacements[r] = map[kv.RangeID]blockedSnapshot{}
+	if r := stateMachine.(*replica); !e.replicas[r] {
+		e.replicas[r] = true
 		syncutil.SendSignal(e.wakeup)
 	}
 }
@@ -65,32 +65,35 @@ func (e *excludedReplicas) addReplica(stateMachine multiraft.StateMachine) {
 func (e *excludedReplicas) deleteReplica(r *replica) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	delete(e.replacements, r)
+	delete(e.replicas, r)
 }
 
 func (e *excludedReplicas) listReplicas() []*replica {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return slices.SortedFunc(maps.Keys(e.replacements), func(a, b *replica) int { return bytes.Compare(a.startKey, b.startKey) })
+	return slices.SortedFunc(maps.Keys(e.replicas), func(a, b *replica) int { return bytes.Compare(a.startKey, b.startKey) })
 }
 
 // recordReplacement notes that the store has rejected a snapshot of offered, because another range overlaps it.
 func (e *excludedReplicas) recordReplacement(offered *pb.RangeDescriptor) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for r, replacements := range e.replacements {
-		if local := r.view.Load().descriptor; offered.Version > local.Version && kv.HasOverlap(offered, local) {
-			replacements[offered.RangeId] = blockedSnapshot{offered, time.Now().Add(replacementTTL)}
-		}
-	}
+	e.deleteExpiredReplacements()
+	e.replacements[offered.RangeId] = blockedSnapshot{offered, time.Now().Add(replacementTTL)}
 }
 
-// listReplacements returns the ranges whose snapshots wait for the deletion of r.
-func (e *excludedReplicas) listReplacements(r *replica) (descriptors []*pb.RangeDescriptor) {
+func (e *excludedReplicas) deleteExpiredReplacements() {
+	now := time.Now()
+	maps.DeleteFunc(e.replacements, func(_ kv.RangeID, offered blockedSnapshot) bool { return !now.Before(offered.expiryTime) })
+}
+
+// listReplacements returns the newer ranges whose snapshots the replica with the descriptor local blocks.
+func (e *excludedReplicas) listReplacements(local *pb.RangeDescriptor) (descriptors []*pb.RangeDescriptor) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for _, offered := range e.replacements[r] {
-		if time.Now().Before(offered.expiryTime) {
+	e.deleteExpiredReplacements()
+	for rangeID, offered := range e.replacements {
+		if rangeID != local.RangeId && offered.descriptor.Version > local.Version && kv.HasOverlap(offered.descriptor, local) {
 			descriptors = append(descriptors, offered.descriptor)
 		}
 	}
@@ -124,25 +127,31 @@ func (s *store) deleteExcludedReplica(r *replica) error {
 		s.excluded.deleteReplica(r)
 		return nil
 	}
-	replacements := s.excluded.listReplacements(r)
-	if len(replacements) == 0 && !s.excluded.isRecoveryFinished.Load() {
+	if len(s.excluded.listReplacements(descriptor)) == 0 && !s.excluded.isRecoveryFinished.Load() {
 		return errors.New("meta has not confirmed that every recovery has finished")
 	}
-	for key := descriptor.StartKey; ; {
+	if err := s.proveKeysReplicated(descriptor, descriptor.StartKey); err != nil {
+		return err
+	}
+	s.excluded.deleteReplica(r)
+	r.group.CompleteRemoval()
+	return nil
+}
+
+// proveKeysReplicated returns an error unless each key of local from startKey on has a confirmed leader or a blocked snapshot.
+func (s *store) proveKeysReplicated(local *pb.RangeDescriptor, startKey []byte) (err error) {
+	replacements := s.excluded.listReplacements(local)
+	for key := startKey; ; {
 		var covering *pb.RangeDescriptor
-		var err error
 		if index := slices.IndexFunc(replacements, func(offered *pb.RangeDescriptor) bool { return kv.ContainsKey(offered, key) }); index >= 0 {
 			covering = replacements[index]
 		} else if covering, err = s.confirmRangeLeader(key); err != nil {
 			return err
 		}
-		if key = covering.EndKey; len(key) == 0 || !kv.IsBeforeEnd(key, descriptor.EndKey) {
-			break
+		if key = covering.EndKey; len(key) == 0 || !kv.IsBeforeEnd(key, local.EndKey) {
+			return nil
 		}
 	}
-	s.excluded.deleteReplica(r)
-	r.group.CompleteRemoval()
-	return nil
 }
 
 // confirmRangeLeader returns a descriptor that contains key, after a quorum has confirmed one leader for all keys from key to its end.

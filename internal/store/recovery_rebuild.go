@@ -32,8 +32,11 @@ func (b *rangeRebuilder) rebuildRanges(_ context.Context, request *pb.RebuildRan
 		for _, r := range s.replicas.listReplicas() {
 			descriptor := r.view.Load().descriptor
 			_, isRetired := slices.BinarySearch(request.RetiredRangeIds, descriptor.RangeId)
-			if isRetired || kv.FindReplica(descriptor.Membership, s.nodeID) == request.ExcludedReplicaIds[descriptor.RangeId] {
-				if err := b.retireReplica(descriptor.RangeId, request); err != nil {
+			isMember := slices.ContainsFunc(request.Ranges, func(rebuilt *pb.RebuiltRange) bool {
+				return rebuilt.IsSourceMember && rebuilt.SourceRangeId == descriptor.RangeId && kv.HasOverlap(rebuilt.Range, descriptor)
+			})
+			if isRetired || isMember || kv.FindReplica(descriptor.Membership, s.nodeID) == request.ExcludedReplicaIds[descriptor.RangeId] {
+				if err := b.retireReplica(descriptor.RangeId, isMember, request); err != nil {
 					return err
 				}
 				isRetiring = true
@@ -53,8 +56,9 @@ func (b *rangeRebuilder) rebuildRanges(_ context.Context, request *pb.RebuildRan
 	return nil
 }
 
-// retireReplica replaces the replica of rangeID with those of request.Ranges whose source it is.
-func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, request *pb.RebuildRangesRequest) error {
+// retireReplica replaces the replica of rangeID with those of request.Ranges whose source it is. If isMember, it stays in its group
+// without data.
+func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, isMember bool, request *pb.RebuildRangesRequest) error {
 	s := b.store
 	var parts []*pb.RangeState
 	var log *inspectedLog
@@ -67,7 +71,11 @@ func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, request *pb.RebuildRa
 	}
 	var retired *replica
 	var successors []*mvcc.Range
-	if err := s.host.RetireGroup(rangeID, check, func(stored multiraft.StoredLog) (err error) {
+	releaseReplica := s.host.RetireGroup
+	if isMember {
+		releaseReplica = s.host.DetachStateMachine
+	}
+	if err := releaseReplica(rangeID, check, func(stored multiraft.StoredLog) (err error) {
 		retired = stored.StateMachine.(*replica)
 		retired.stopServing()
 		meter := &windowMeter{replica: retired, commit: log.commit}
@@ -85,7 +93,7 @@ func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, request *pb.RebuildRa
 	if retired == nil {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the replica of range_id=%d on node_id=%d is being removed", rangeID, s.nodeID)
 	}
-	s.logger.Warn("retired a range that had lost its majority", "range_id", rangeID, "successor_count", len(successors))
+	s.logger.Warn("retired a range that had lost its majority", "range_id", rangeID, "is_member", isMember, "successor_count", len(successors))
 	return s.checkEngineError(s.replicas.update(func() error {
 		s.replicas.deleteReplica(retired)
 		return s.addReplicas(successors, true)

@@ -24,6 +24,7 @@ type inspectedLog struct {
 	replacedIndex uint64 // RebuiltRange.replaced_index.
 
 	completeTS, lastCommitTS kv.Timestamp
+	hasRejectedSnapshot      bool
 }
 
 // descriptorChange is a membership change if membership is set, a split if split is, and otherwise a barrier.
@@ -170,6 +171,9 @@ func (i *replicaInspection) addLog(stored multiraft.StoredLog, state *pb.RangeSt
 	if err == nil && columns != nil {
 		log.completeTS, log.lastCommitTS, err = measureBounds(columns, state.IdleMarkTs)
 	}
+	if r, isRunning := stored.StateMachine.(*replica); isRunning {
+		log.hasRejectedSnapshot = r.hasRejectedSnapshot()
+	}
 	i.logs[stored.Summary.RangeId], i.response.Logs = log, append(i.response.Logs, stored.Summary)
 	return err
 }
@@ -178,8 +182,9 @@ func (i *replicaInspection) addLog(stored multiraft.StoredLog, state *pb.RangeSt
 func (i *replicaInspection) listReplicas() {
 	for _, rangeID := range slices.Sorted(maps.Keys(i.logs)) {
 		if log := i.logs[rangeID]; log.state != nil {
-			i.addReplica(log, kv.FindReplica(log.state.Range.Membership, i.response.Store.NodeId),
-				&pb.ReplicaSummary{Range: log.state.Range, CompleteTs: log.completeTS, LastCommitTs: log.lastCommitTS})
+			i.addReplica(log, kv.FindReplica(log.state.Range.Membership, i.response.Store.NodeId), &pb.ReplicaSummary{
+				Range: log.state.Range, CompleteTs: log.completeTS, LastCommitTs: log.lastCommitTS, HasRejectedSnapshot: log.hasRejectedSnapshot,
+			})
 		}
 	}
 }

@@ -42,7 +42,8 @@ type replica struct {
 	diskSizeTime            time.Time // When diskSizeBytes was estimated. Owned by measureRanges.
 	isSweeping, isSplitting atomic.Bool
 	exhaustionTime          atomic.Pointer[time.Time] // See updateExhaustionDuration.
-	collectedSafePoint      kv.Timestamp              // Owned by collectGarbage.
+	remainderProof          atomic.Pointer[remainderProof]
+	collectedSafePoint      kv.Timestamp // Owned by collectGarbage.
 }
 
 // rangeView is an immutable state of a replica. A request runs against one view and is valid if that view is still

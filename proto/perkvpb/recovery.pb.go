@@ -77,15 +77,16 @@ func (TransactionRecordKind) EnumDescriptor() ([]byte, []int) {
 
 // ReplicaSummary describes a replica as it would be after applying its whole log. A committed split in that log yields further summaries.
 type ReplicaSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`                                         // After the last entry that is known to be committed.
-	ParentRangeId uint64                 `protobuf:"varint,2,opt,name=parent_range_id,json=parentRangeId,proto3" json:"parent_range_id,omitempty"` // Not 0 if the replica has yet to be created by a split of that range on the same store.
-	LastEntry     *EntryId               `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	CompleteTs    uint64                 `protobuf:"varint,4,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`         // The replica has every commit of its range up to this timestamp.
-	LastCommitTs  uint64                 `protobuf:"varint,5,opt,name=last_commit_ts,json=lastCommitTs,proto3" json:"last_commit_ts,omitempty"` // A transaction whose lock the log lacks commits after this timestamp.
-	ReplicaId     uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Range               *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`                                         // After the last entry that is known to be committed.
+	ParentRangeId       uint64                 `protobuf:"varint,2,opt,name=parent_range_id,json=parentRangeId,proto3" json:"parent_range_id,omitempty"` // Not 0 if the replica has yet to be created by a split of that range on the same store.
+	LastEntry           *EntryId               `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	CompleteTs          uint64                 `protobuf:"varint,4,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`         // The replica has every commit of its range up to this timestamp.
+	LastCommitTs        uint64                 `protobuf:"varint,5,opt,name=last_commit_ts,json=lastCommitTs,proto3" json:"last_commit_ts,omitempty"` // A transaction whose lock the log lacks commits after this timestamp.
+	ReplicaId           uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	HasRejectedSnapshot bool                   `protobuf:"varint,7,opt,name=has_rejected_snapshot,json=hasRejectedSnapshot,proto3" json:"has_rejected_snapshot,omitempty"` // It has missed a split, and keeps the keys that the snapshot of its own range would delete.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaSummary) Reset() {
@@ -158,6 +159,13 @@ func (x *ReplicaSummary) GetReplicaId() uint64 {
 		return x.ReplicaId
 	}
 	return 0
+}
+
+func (x *ReplicaSummary) GetHasRejectedSnapshot() bool {
+	if x != nil {
+		return x.HasRejectedSnapshot
+	}
+	return false
 }
 
 // LogSummary describes the log of one group, whether or not the store has data for it.
@@ -400,13 +408,14 @@ func (x *InspectStoreResponse) GetLogs() []*LogSummary {
 
 // RebuiltRange is a new range whose only voter is the receiver.
 type RebuiltRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	SourceRangeId uint64                 `protobuf:"varint,2,opt,name=source_range_id,json=sourceRangeId,proto3" json:"source_range_id,omitempty"` // The local range that supplies the data, or 0 for an empty range.
-	SourceEntry   *EntryId               `protobuf:"bytes,3,opt,name=source_entry,json=sourceEntry,proto3" json:"source_entry,omitempty"`          // The log of that range must end at this entry.
-	ReplacedIndex uint64                 `protobuf:"varint,4,opt,name=replaced_index,json=replacedIndex,proto3" json:"replaced_index,omitempty"`   // If not 0, a later term has committed an entry at this index, so the log is void from there on.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Range          *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	SourceRangeId  uint64                 `protobuf:"varint,2,opt,name=source_range_id,json=sourceRangeId,proto3" json:"source_range_id,omitempty"`    // The local range that supplies the data, or 0 for an empty range.
+	SourceEntry    *EntryId               `protobuf:"bytes,3,opt,name=source_entry,json=sourceEntry,proto3" json:"source_entry,omitempty"`             // The log of that range must end at this entry.
+	ReplacedIndex  uint64                 `protobuf:"varint,4,opt,name=replaced_index,json=replacedIndex,proto3" json:"replaced_index,omitempty"`      // If not 0, a later term has committed an entry at this index, so the log is void from there on.
+	IsSourceMember bool                   `protobuf:"varint,5,opt,name=is_source_member,json=isSourceMember,proto3" json:"is_source_member,omitempty"` // The source belongs to a live range, so it keeps its log and its vote, and waits for a snapshot.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RebuiltRange) Reset() {
@@ -465,6 +474,13 @@ func (x *RebuiltRange) GetReplacedIndex() uint64 {
 		return x.ReplacedIndex
 	}
 	return 0
+}
+
+func (x *RebuiltRange) GetIsSourceMember() bool {
+	if x != nil {
+		return x.IsSourceMember
+	}
+	return false
 }
 
 // RebuildRangesRequest applies the whole logs of the retired ranges, moves their data to the rebuilt ones, and deletes the rest.
@@ -1168,7 +1184,7 @@ var File_perkvpb_recovery_proto protoreflect.FileDescriptor
 
 const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x16perkvpb/recovery.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_state.proto\x1a\x15perkvpb/version.proto\"\x8b\x02\n" +
+	"\x16perkvpb/recovery.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_state.proto\x1a\x15perkvpb/version.proto\"\xbf\x02\n" +
 	"\x0eReplicaSummary\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12&\n" +
 	"\x0fparent_range_id\x18\x02 \x01(\x04R\rparentRangeId\x125\n" +
@@ -1178,7 +1194,8 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"completeTs\x12$\n" +
 	"\x0elast_commit_ts\x18\x05 \x01(\x04R\flastCommitTs\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x06 \x01(\x04R\treplicaId\"\x9b\x01\n" +
+	"replica_id\x18\x06 \x01(\x04R\treplicaId\x122\n" +
+	"\x15has_rejected_snapshot\x18\a \x01(\bR\x13hasRejectedSnapshot\"\x9b\x01\n" +
 	"\n" +
 	"LogSummary\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
@@ -1203,12 +1220,13 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\x0ewitness_record\x18\t \x01(\v2\x1b.perkv.cluster.LogPositionsR\rwitnessRecord\x129\n" +
 	"\breplicas\x18\n" +
 	" \x03(\v2\x1d.perkv.cluster.ReplicaSummaryR\breplicas\x12-\n" +
-	"\x04logs\x18\v \x03(\v2\x19.perkv.cluster.LogSummaryR\x04logs\"\xce\x01\n" +
+	"\x04logs\x18\v \x03(\v2\x19.perkv.cluster.LogSummaryR\x04logs\"\xf8\x01\n" +
 	"\fRebuiltRange\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12&\n" +
 	"\x0fsource_range_id\x18\x02 \x01(\x04R\rsourceRangeId\x129\n" +
 	"\fsource_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\vsourceEntry\x12%\n" +
-	"\x0ereplaced_index\x18\x04 \x01(\x04R\rreplacedIndex\"\x92\x03\n" +
+	"\x0ereplaced_index\x18\x04 \x01(\x04R\rreplacedIndex\x12(\n" +
+	"\x10is_source_member\x18\x05 \x01(\bR\x0eisSourceMember\"\x92\x03\n" +
 	"\x14RebuildRangesRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12*\n" +

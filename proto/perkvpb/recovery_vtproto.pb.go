@@ -32,6 +32,7 @@ func (m *ReplicaSummary) CloneVT() *ReplicaSummary {
 	r.CompleteTs = m.CompleteTs
 	r.LastCommitTs = m.LastCommitTs
 	r.ReplicaId = m.ReplicaId
+	r.HasRejectedSnapshot = m.HasRejectedSnapshot
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -132,6 +133,7 @@ func (m *RebuiltRange) CloneVT() *RebuiltRange {
 	r.SourceRangeId = m.SourceRangeId
 	r.SourceEntry = m.SourceEntry.CloneVT()
 	r.ReplacedIndex = m.ReplacedIndex
+	r.IsSourceMember = m.IsSourceMember
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -403,6 +405,9 @@ func (this *ReplicaSummary) EqualVT(that *ReplicaSummary) bool {
 	if this.ReplicaId != that.ReplicaId {
 		return false
 	}
+	if this.HasRejectedSnapshot != that.HasRejectedSnapshot {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -559,6 +564,9 @@ func (this *RebuiltRange) EqualVT(that *RebuiltRange) bool {
 		return false
 	}
 	if this.ReplacedIndex != that.ReplacedIndex {
+		return false
+	}
+	if this.IsSourceMember != that.IsSourceMember {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -958,6 +966,16 @@ func (m *ReplicaSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasRejectedSnapshot {
+		i--
+		if m.HasRejectedSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
 		i--
@@ -1284,6 +1302,16 @@ func (m *RebuiltRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSourceMember {
+		i--
+		if m.IsSourceMember {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ReplacedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedIndex))
@@ -2063,6 +2091,9 @@ func (m *ReplicaSummary) SizeVT() (n int) {
 	if m.ReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
 	}
+	if m.HasRejectedSnapshot {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2179,6 +2210,9 @@ func (m *RebuiltRange) SizeVT() (n int) {
 	}
 	if m.ReplacedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedIndex))
+	}
+	if m.IsSourceMember {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2645,6 +2679,26 @@ func (m *ReplicaSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRejectedSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRejectedSnapshot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3430,6 +3484,26 @@ func (m *RebuiltRange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSourceMember", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSourceMember = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5704,6 +5778,26 @@ func (m *ReplicaSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRejectedSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRejectedSnapshot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6489,6 +6583,26 @@ func (m *RebuiltRange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSourceMember", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSourceMember = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/recovery"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -189,10 +190,9 @@ func TestBoundsOfARestartedSurvivorCoverItsLog(t *testing.T) {
 	})
 }
 
-// The range of "a" keeps its majority while the survivor is down, so the safe point passes the survivor's last commit.
-func TestReportOfASurvivorBelowTheSafePointIsMarked(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
+// recoverBelowSafePoint passes the plan and the report to check. The range of "a" keeps its majority while the survivor is down, so the safe
+// point passes the survivor's last commit.
+func recoverBelowSafePoint(t *testing.T, check func(s *scenario.Scenario, plan *recovery.Plan, report *recovery.Report)) {
 	config := testcluster.Config{StoreCount: 5, Settings: &pb.ClusterSettings{GcRetentionMs: 3000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
 		dropRaftMessages(s, func(_, _ string) bool { return false })
@@ -210,15 +210,44 @@ func TestReportOfASurvivorBelowTheSafePointIsMarked(t *testing.T) {
 		s.Require(err)
 		report, err := ranges.ApplyPlan(s.Context, plan, s.LogStep)
 		s.Require(err)
+		s.ExpectValues(scenario.Absent, "b")
+		check(s, plan, report)
+		s.Network.SetFilter(nil)
+		startNodes(s, voters[1:]...)
+	})
+}
+
+func TestReportOfASurvivorBelowTheSafePointIsMarked(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	recoverBelowSafePoint(t, func(s *scenario.Scenario, plan *recovery.Plan, report *recovery.Report) {
 		isPartial := func(transaction recovery.Transaction) bool { return fmt.Sprint(transaction.CommittedKeys) == "[y]" }
 		if len(plan.Warnings) != 1 || len(report.Warnings) != 1 || report.CompleteTS != 0 || !report.IsAuditTruncated ||
 			!slices.ContainsFunc(report.UnverifiedTransactions, isPartial) {
 			s.T.Fatalf("report=%+v: expected the plan's warning, no complete_ts, is_audit_truncated, and the transaction of y", report)
 		}
 		requireIncident(s, pb.IncidentKind_INCIDENT_KIND_RANGES_RECOVERED, "could not cover them all")
-		s.ExpectValues(scenario.Absent, "b")
-		s.Network.SetFilter(nil)
-		startNodes(s, voters[1:]...)
+	})
+}
+
+func TestSurvivorBelowTheSafePointLeavesAConsistentSnapshot(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	knownbug.ExpectFailure(t, "GC has passed the last complete snapshot of an old survivor", func() (violation error) {
+		recoverBelowSafePoint(t, func(s *scenario.Scenario, _ *recovery.Plan, report *recovery.Report) {
+			completeTS := report.Ranges[0].CompleteTS
+			snapshot, err := s.Client.OpenSnapshotAt(s.Context, client.Timestamp(completeTS))
+			if err == nil {
+				defer snapshot.Close()
+				_, _, err = snapshot.GetValue(s.Context, []byte("z"))
+			}
+			if errors.Is(err, client.ErrSnapshotTooOld) {
+				violation = fmt.Errorf("read at the span's complete_ts=%d: %w", completeTS, err)
+			} else {
+				s.Require(err)
+			}
+		})
+		return violation
 	})
 }
 

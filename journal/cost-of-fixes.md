@@ -54,3 +54,20 @@ No run had an error or a violation. Version GC does not start within such a run;
 | 24 stores, 8 processes | Transfers/s | 16,694, 26,340, 30,561 | 24,299, 27,478, 35,471 |
 | Interactive API, uniform skew | Transfers/s | 41,824, 54,354, 57,755 | 48,878, 50,821, 57,728 |
 | 30,000 transfers/s from 8 processes | Transfer p99, ms | 115.7, 32.6, 23.7 | 46.5, 34.9, 15.8 |
+
+## The fixes after 469ac2b4
+
+Three alternating pairs of 469ac2b4 and 73ded23 on one 32-core machine, 12 s each, on 1 million wallets (4 million with 24 stores). No call failed.
+The host withheld 389 CPU seconds from the first run of 469ac2b4, and 18 to 55 from the others.
+
+| Wallet mix | 469ac2b4 | 73ded23 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Saturated, transfers/s | 55,614; 75,764; 68,283 | 66,579; 74,401; 75,882 | 1.09 |
+| 32 client processes | 42,775; 64,264; 61,480 | 61,001; 61,755; 65,087 | 1.00 |
+| 24 stores | 44,828; 50,592; 48,691 | 44,092; 48,177; 51,455 | 0.99 |
+| Interactive, uniform | 51,403; 68,792; 69,545 | 69,331; 63,884; 59,634 | 0.93 |
+| 30,000/s, transfer p99 in ms | 17.4; 71.7; 42.2 | 15.9; 11.7; 12.0 | |
+| 20,000/s into one wallet, transfer p99 in ms | 361; 9.4; 9.9 | 13.9; 434; 9.9 | |
+
+Every median lies within the other build's range, apart from the p99 at 30,000/s. The interactive API may pay for the [probe of a range that has not responded](bugs/commits-into-an-undetected-outage.md).
+That probe grows with the number of ranges, and has not been measured on many machines. Each build has one untraced slow run on one wallet.

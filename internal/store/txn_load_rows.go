@@ -28,6 +28,10 @@ import (
 // concurrent loads cannot starve its other requests.
 const minServingTime = 2 * time.Millisecond
 
+// maxLoadQueueTime bounds the wait for the other loads of a range. A request does not show whether its caller has left, so an unbounded
+// queue would go on loading abandoned rows long after an overload.
+const maxLoadQueueTime = 3 * time.Second
+
 // rowLoad is the progress of one request.
 type rowLoad struct {
 	request *pb.LoadRowsRequest
@@ -67,8 +71,12 @@ func (s *store) serveLoadRows(ctx context.Context, request *pb.LoadRowsRequest, 
 // loadNextPart waits for the loads that have arrived earlier, and then loads a prefix of load.rows.
 func (r *replica) loadNextPart(ctx context.Context, load *rowLoad) error {
 	s := r.store
-	if r.loadMutex.LockWithContext(ctx) != nil {
+	queueContext, cancel := context.WithTimeout(ctx, maxLoadQueueTime)
+	defer cancel()
+	if err := r.loadMutex.LockWithContext(queueContext); ctx.Err() != nil && err != nil {
 		return s.newInterruptedError()
+	} else if err != nil {
+		return kv.NewError(pb.Code_CODE_OVERLOADED, "the load has waited %s for the other loads of its range: use one caller for each range", maxLoadQueueTime)
 	}
 	defer r.loadMutex.Unlock()
 	view := r.view.Load()

@@ -10,5 +10,7 @@
 - **What failed:** with the queue alone, the GC safe point stood still in virtual time. The report of settled spans skipped a suspended range, and
   needed a view that outlived a confirmation. It now excludes suspensions for that round trip, and so does the removal check.
 - **Cost:** a load can wait for one confirmation of those reports. A request whose evaluation outlasts the gap between two loads is still repeated.
-- **Tests:** `TestRangeSplitsBySizeDuringLoads`, `TestRequestedSplitPrecedesQueuedLoads`, `TestConcurrentLoadsRunInArrivalOrder`,
+- **What a tester found:** the queue had no bound, so after an overload it loaded abandoned rows for 17 to over 40 s. A load now waits at most 3 s. While 128 callers with
+  deadlines of 1 s or less keep overloading one range, it still serves mostly those that have left, where the earlier race let some succeed. That needs deadlines in requests.
+- **Tests:** `TestQueueOfAbandonedLoadsDrainsWithinSeconds`, `TestRangeSplitsBySizeDuringLoads`, `TestRequestedSplitPrecedesQueuedLoads`, `TestConcurrentLoadsRunInArrivalOrder`,
   `TestSafePointAdvancesDuringLoads`.

@@ -95,3 +95,23 @@ func TestSafePointAdvancesDuringLoads(t *testing.T) {
 		}
 	})
 }
+
+// The abandoned loads would take about 15 s.
+func TestQueueOfAbandonedLoadsDrainsWithinSeconds(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.Network.SetDefaultLink(simnet.Link{Latency: 5 * time.Millisecond})
+		loadRow := func(timeout time.Duration, key string) error {
+			return s.Client.LoadRows(s.WithTimeout(timeout), []client.KeyValue{{Key: []byte(key), Value: []byte("1")}}, client.LoadOptions{})
+		}
+		s.Require(loadRow(time.Minute, "first"))
+		var callers errgroup.Group
+		for index := range 256 {
+			callers.Go(func() error { return loadRow(500*time.Millisecond, fmt.Sprint("abandoned/", index)) })
+		}
+		if callers.Wait() == nil {
+			s.T.Fatal("every load has succeeded: expected an overload")
+		}
+		s.Require(loadRow(5*time.Second, "last"))
+	})
+}

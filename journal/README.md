@@ -16,6 +16,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [entry-cpu](entry-cpu.md): Routine Raft messages without package raft, and other costs of an entry that is not batched.
 - [sequenced-values](sequenced-values.md): Sequence numbers and running balances in batches.
 - [hot-key-leads](hot-key-leads.md): Suspected starvation on hot keys that did not repeat.
+- [overlap-agreement](overlap-agreement.md): How clients agree on the home of overlapping batches.
 - [reader-waits](reader-waits.md): How readers pass undecided locks.
 - [commit-outcomes](commit-outcomes.md): Commit tokens that outlive version GC.
 - [change-feed](change-feed.md): A feed as a series of snapshot reads.
@@ -51,10 +52,14 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [failure-detection](failure-detection.md): Heartbeats between nodes, and idle groups.
 - [catch-up](catch-up.md): A store that returns, and a store that stops.
 - [restart-rules](restart-rules.md): What a restarted voter must know before it counts.
+- [changing-voters-and-restarts](changing-voters-and-restarts.md): The restart rules beside changing voters, and which faults wait longer.
+- [restart-search](restart-search.md): A search for lost commits and hangs that runs the product's own code.
 - [restart-storms](restart-storms.md): Bounds on the work that a restart causes, and the cost of six meta members.
 - [witness-committee](witness-committee.md): The stores that witness every change of meta.
 - [incidents](incidents.md): Reporting the losses that no protocol prevents.
 - [lost-majority](lost-majority.md): Rebuilding ranges and meta after a majority of their disks is lost.
+- [excluded-replicas](excluded-replicas.md): When a store may delete a replica that its range has excluded.
+- [recovery-report](recovery-report.md): How a recovery finds every damaged transaction.
 
 ## Meta and the network
 
@@ -81,6 +86,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [live-settings](live-settings.md): Settings of a running cluster, and node maintenance.
 - [backup](backup.md): Backup and restore at one snapshot.
 - [continuous-backup](continuous-backup.md): The log of a continuous backup, restore to a time, and the standby.
+- [backup-evidence](backup-evidence.md): What a backup accepts as evidence of its end and of its location.
 - [dashboard](dashboard.md): The read-only status page.
 - [events](events.md): Slow calls, and a day of history outside Raft.
 - [local-cluster](local-cluster.md): Finding the processes of a local cluster.
@@ -95,6 +101,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [separate-machines](separate-machines.md): The new request path with real round trips, on 12 and 60 stores.
 - [time-breakdown](time-breakdown.md): Where the time goes on 60 stores, beside the hardware's limit.
 - [cost-of-fixes](cost-of-fixes.md): What the bug fixes cost under load.
+- [hot-key-fixes-cost](hot-key-fixes-cost.md): What the fixes of hot keys cost.
 - [release-comparison](release-comparison.md): The wallet mix against the release and the first version, and what slowed a single client.
 
 ## Code and tests

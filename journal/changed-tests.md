@@ -200,3 +200,20 @@ The same review planted three bugs in the [bypass of package raft](entry-cpu.md)
 `checkRecoveryWrite` looked for the first present key of a partial write in the report. It now accepts any present key, because the report omits a secondary
 that still has its lock ([the run](independent-check.md#final-check)). A model that did not write the change found it as strict: each key belongs to one write.
 `TestPartialWriteMustBeInTheRecoveryReport` shows that an unlisted write still fails.
+
+## Tests of 469ac2b4 that have changed
+
+The verdicts are those of model-run testers who wrote none of the changes.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestRemovingADownStoreEndsTheWait`, `TestRemovingAReplacedStoreEndsTheWait`, `TestRemovalOfAStoreThatHasJustStoppedDeclaresItLost` | They asserted that a removal gives up a disk, which was the bug. Now `TestAwaitedStoreCanBeDeclaredLostDuringItsRemoval`, `TestRemovalOfAReplacedStoreKeepsTheWaitForIt` and `TestRemovalOfTheOnlyHolderOfACommitKeepsItsDisk`. | Stricter on safety. They **drop the bound of 3 s** on the end of the wait. |
+| `TestReportOmitsACommittedKeyThatStillHasItsLock` | Now `TestReportListsACommittedKeyThatStillHadItsLock`, which requires that key. | Stricter |
+| `TestPartialWriteMustBeInTheRecoveryReport` | Now `TestDamagedWriteMustBeInTheRecoveryReport`. The audit again requires every present key in the report, and also checks failed writes. | Stricter |
+| `checkIncidents` | It also checks acknowledged incidents. | Stricter |
+| `TestForeignWriteDuringARestoreIsReported`, `TestInterruptedRestoreIsRecognizedAndResumed` | A restore now rejects applications, so they write with the restore's access. | As strict |
+| `TestDeletedLogObjectShrinksTheWindowAndCausesANewBase`, `TestSingleBackupBecomesTheFirstBase`, `TestRestoreWithLittleMemoryShrinksItsStepsOrNamesTheCommit` | They follow the filling of gaps, the end record and the recorded task. | As strict |
+| `TestCallersCommitTimestampMovesNoOracle` | It relied on an oracle that stands still, and now bounds its advance. | As strict: both versions detect four planted bugs. |
+| `TestDeleteRangeResumesAfterHalfOfItsTimeout` | It makes the new first call. | As strict |
+| The three older tests of `revert` that reverted single keys of one transaction, and the audit's reverts | They pass the option for partial transactions. New tests and half of the simulation's reverts cover the default. | The audit **does not run the default**. |
+| The tests of roles in `test/cli`, and the late fences in the tests of promotions | They verify a gateway as the manual does, and pass `--no-wait`. | REVIEW |

@@ -57,10 +57,11 @@ The rare losses thus need hundreds to thousands of seeds. A clean run of a few t
 | --- | --- |
 | [Two old disks that had both missed a move](bugs/outdated-peer-gives-a-promise.md) lost a commit | Fixed |
 | [A move suspended a second restarted voter](bugs/promotion-suspends-a-restarted-voter.md) | Fixed |
+| [One old witness confirmed two old meta members](bugs/old-witness-confirms-old-members.md), which lost a hold | Fixed without zones |
 | [A missed split blocks an election](bugs/missed-split-blocks-an-election.md) | Open |
 | [A new voter waits for a stopped store](bugs/new-voter-awaits-a-stopped-store.md) | Open |
 
-About 6,800 schedules ran on 3 cores while the fixes landed. On the last of those builds, 696 new ones and 15 repeats of CI's 36 passed. No run of an hour has been made.
+About 7,900 schedules ran on 3 cores while the fixes landed. The last 1,100 found the old witness, so further runs may find more. 15 repeats of the 36 seeds of CI passed. No run of an hour has been made.
 
 ## Limits
 

@@ -163,7 +163,7 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
 		MaxQueueSize: admission.GetMemoryShares(s.config.MemoryLimit).RaftQueues,
 		Logger:       s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
-		IsDiskConfirmed:    func() bool { return len(m.listUnconfirmingStores()) == 0 },
+		IsDiskConfirmed:    m.isDiskConfirmed,
 		GetNewerMembership: func(uint64) *pb.Membership { return m.getNewestState().Membership },
 		Resumption:         resumption,
 		GetCPUTime:         s.config.GetCPUTime,

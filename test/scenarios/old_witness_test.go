@@ -1,0 +1,54 @@
+package scenarios
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Three of five members and two of three witnesses save a hold. Two of those members and one of those witnesses return on old disks.
+func TestOldWitnessConfirmsNoOldDisksOfTwoMembers(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{MetaCount: 5}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		time.Sleep(time.Second)
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		followers, stores := scenario.ExcludeNodes(s.ListMetaMembers(), leader), s.ListStores()
+		rolledBack, absent := []*testcluster.Node{followers[0], followers[1], stores[0]}, []*testcluster.Node{leader, stores[1]}
+		holders, ts := slices.Concat(rolledBack, absent), s.GetTimestamp()
+		s.Network.SetFilter(func(from, to string, _ simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: crossesPartition(from, to, holders...)}
+		})
+		var images []*vfs.MemFS
+		for _, n := range rolledBack {
+			images = append(images, n.CopyDisk())
+		}
+		hold := &pb.Hold{Name: "report", Timestamp: ts, RequestTs: ts, TtlMs: 3_600_000}
+		s.Require(s.Admin.Meta.Call(s.Context, transport.MethodSetHold, hold, &pb.Empty{}))
+		cutPowerOfNodes(append(holders, stores[2])...)
+		for index, n := range rolledBack {
+			n.RestoreDisk(images[index])
+		}
+		s.Network.SetFilter(nil)
+		s.RestartNodes(append(rolledBack, stores[2])...)
+		hasHold := func(status *pb.GetStatusResponse) bool {
+			return slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" })
+		}
+		if status, err := s.GetStatus(s.WithTimeout(15 * time.Second)); err == nil && !hasHold(status) {
+			s.T.Fatalf("meta has a leader with holds=%v: expected the acknowledged hold, or no leader", status.Holds)
+		}
+		s.RestartNodes(absent...)
+		s.WaitForStatus(hasHold)
+	})
+}

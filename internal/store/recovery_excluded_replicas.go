@@ -127,10 +127,11 @@ func (s *store) deleteExcludedReplica(r *replica) error {
 		s.excluded.deleteReplica(r)
 		return nil
 	}
-	if len(s.excluded.listReplacements(descriptor)) == 0 && !s.excluded.isRecoveryFinished.Load() {
+	blocksSnapshot := len(s.excluded.listReplacements(descriptor)) > 0
+	if !blocksSnapshot && !s.excluded.isRecoveryFinished.Load() {
 		return errors.New("meta has not confirmed that every recovery has finished")
 	}
-	if err := s.proveKeysReplicated(descriptor, descriptor.StartKey); err != nil {
+	if err := s.proveKeysReplicated(descriptor, descriptor.StartKey, blocksSnapshot); err != nil {
 		return err
 	}
 	s.excluded.deleteReplica(r)
@@ -138,20 +139,57 @@ func (s *store) deleteExcludedReplica(r *replica) error {
 	return nil
 }
 
-// proveKeysReplicated returns an error unless each key of local from startKey on has a confirmed leader or a blocked snapshot.
-func (s *store) proveKeysReplicated(local *pb.RangeDescriptor, startKey []byte) (err error) {
+// proveKeysReplicated returns an error unless each key of local from startKey on has a confirmed leader or a blocked snapshot. If local
+// blocks a snapshot, a newer replica on a running store suffices too: the quorums of two ranges may each need the snapshot that waits for the other.
+func (s *store) proveKeysReplicated(local *pb.RangeDescriptor, startKey []byte, blocksSnapshot bool) (err error) {
 	replacements := s.excluded.listReplacements(local)
 	for key := startKey; ; {
 		var covering *pb.RangeDescriptor
 		if index := slices.IndexFunc(replacements, func(offered *pb.RangeDescriptor) bool { return kv.ContainsKey(offered, key) }); index >= 0 {
 			covering = replacements[index]
-		} else if covering, err = s.confirmRangeLeader(key); err != nil {
-			return err
+		} else if blocksSnapshot {
+			covering = s.findNewerReplica(local, key)
+		}
+		if covering == nil {
+			if covering, err = s.confirmRangeLeader(key); err != nil {
+				return err
+			}
 		}
 		if key = covering.EndKey; len(key) == 0 || !kv.IsBeforeEnd(key, local.EndKey) {
 			return nil
 		}
 	}
+}
+
+// findNewerReplica returns the descriptor of a follower on another store that holds key and has applied a split of local, or nil.
+func (s *store) findNewerReplica(local *pb.RangeDescriptor, key []byte) *pb.RangeDescriptor {
+	ctx, cancel := context.WithTimeout(s.ctx, quorumProofTimeout)
+	defer cancel()
+	if len(key) == 0 {
+		key = []byte{0}
+	}
+	route, err := s.router.LocateKey(ctx, key)
+	if err != nil {
+		return nil
+	}
+	request := &pb.ResolveLocksRequest{Resolutions: []*pb.LockResolution{{Keys: [][]byte{key}}}} // As in confirmRangeLeader.
+	for _, other := range route.ListStores() {
+		if other.GetNodeID() == s.nodeID {
+			continue
+		}
+		err := s.router.CallStore(ctx, other, transport.MethodResolveLocks, request, &pb.Empty{})
+		if !kv.HasCode(err, pb.Code_CODE_NOT_LEADER) {
+			continue
+		}
+		for _, reported := range kv.ConvertError(err).Routes { // The rejection has the follower's own descriptor.
+			newer := reported.Range
+			isSplit := !bytes.Equal(newer.StartKey, local.StartKey) || !bytes.Equal(newer.EndKey, local.EndKey)
+			if isSplit && newer.Version > local.Version && kv.ContainsKey(newer, key) {
+				return newer
+			}
+		}
+	}
+	return nil
 }
 
 // confirmRangeLeader returns a descriptor that contains key, after a quorum has confirmed one leader for all keys from key to its end.

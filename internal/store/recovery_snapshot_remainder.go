@@ -29,9 +29,9 @@ func (s *store) checkReplacement(sink multiraft.SnapshotSink) error {
 	if last := view.remainderProof.Load(); last != nil && bytes.Equal(last.startKey, offered.EndKey) && time.Now().Before(last.expiryTime) {
 		return nil
 	}
-	if err := s.proveKeysReplicated(view.descriptor, offered.EndKey); err != nil {
+	if err := s.proveKeysReplicated(view.descriptor, offered.EndKey, true); err != nil {
 		view.remainderProof.Store(&remainderProof{version: view.descriptor.Version})
-		return fmt.Errorf("snapshot of range_id=%d would delete the keys from %.64q on node_id=%d, whose range has no confirmed quorum: %w",
+		return fmt.Errorf("snapshot of range_id=%d would delete the keys from %.64q on node_id=%d, of which no running store has a newer replica: %w",
 			offered.RangeId, offered.EndKey, s.nodeID, err)
 	}
 	view.remainderProof.Store(&remainderProof{view.descriptor.Version, offered.EndKey, time.Now().Add(replacementTTL)})

@@ -15,9 +15,11 @@
 | Reject, and use every lagging member as a source | One that is about to get the split from a log would lose the commits before that split. |
 | **Reject, and detach a member that has rejected a snapshot** | Chosen. |
 
+- **What failed:** the first version required a quorum of the other half. A tester deadlocked two halves of five replicas, each of which needed a store that waited for the other's quorum.
+  While a snapshot waits, a newer replica on a running store is now proof enough (`TestHalvesOfFiveRegainAQuorumWithDifferentStoresThatMissedTheirSplit`).
 - **Tests:** `TestSnapshotOfOneHalfKeepsTheLastCopyOfTheOther`. `TestBothHalvesRegainAQuorumWithAStoreThatMissedTheirSplit` and
   `TestRejectedSnapshotIsInstalledOnceTheOtherHalfHasAQuorum` guard against a deadlock.
-- **Cost:** one confirmation for each range that has split off, before such a snapshot. While one of those ranges has no majority or meta cannot locate it, the replica does not catch up. A range that
+- **Cost:** one confirmation for each range that has split off, before such a snapshot. While one of those ranges has no newer replica on a running store, or meta cannot locate it, the replica does not catch up. A range that
   needs it for its own majority then commits nothing, until a store returns or the recovery has run.
 - **Not covered by a test:** the rebuild applies the member's uncommitted entries before it moves the data. If the engine flushes between the two steps and the store then crashes, the member
   restarts with their effects. Its snapshot replaces them, unless a leader with a longer log returns first and has replaced those entries.

@@ -22,9 +22,13 @@ const exclusionDelay = 10 * time.Second
 // runWithSpareStores passes script the voters of the only range, which has the keys "a" and "z" and is led by the last voter, and the
 // other stores. Meta moves no replica until the script replaces the network's filter.
 func runWithSpareStores(t *testing.T, storeCount int, script func(s *scenario.Scenario, voters, spares []*testcluster.Node)) {
+	runClusterWithSpareStores(t, testcluster.Config{StoreCount: storeCount}, script)
+}
+
+func runClusterWithSpareStores(t *testing.T, config testcluster.Config, script func(s *scenario.Scenario, voters, spares []*testcluster.Node)) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	scenario.Run(t, testcluster.Config{StoreCount: storeCount}, func(s *scenario.Scenario) {
+	scenario.Run(t, config, func(s *scenario.Scenario) {
 		s.SetValues("before", "a", "z")
 		dropRaftMessages(s, func(_, _ string) bool { return false })
 		time.Sleep(replicationDelay)

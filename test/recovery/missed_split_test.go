@@ -6,6 +6,7 @@ import (
 
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // missSplit stops voters[0], splits the range, and moves the left half from voters[1:] to spares, as far as there are any. Those began
@@ -87,5 +88,27 @@ func TestRejectedSnapshotIsInstalledOnceTheOtherHalfHasAQuorum(t *testing.T) {
 		s.SetValues("with the returning store", "a", "z")
 		s.Network.SetFilter(nil)
 		startNodes(s, voters[2], spares[0])
+	})
+}
+
+// Each half needs another one of the two returning stores for its quorum, so neither store can wait for the quorum of the other half.
+func TestHalvesOfFiveRegainAQuorumWithDifferentStoresThatMissedTheirSplit(t *testing.T) {
+	config := testcluster.Config{StoreCount: 7, Settings: &pb.ClusterSettings{ReplicaCount: 5}}
+	runClusterWithSpareStores(t, config, func(s *scenario.Scenario, voters, spares []*testcluster.Node) {
+		s.Require(voters[0].Stop())
+		s.Require(voters[1].Stop())
+		s.Require(s.SplitRange(s.Context, []byte("m")))
+		for key, excluded := range map[string]*testcluster.Node{"a": voters[1], "z": voters[0]} {
+			moveReplica(s, key, excluded, spares[0])
+			moveReplica(s, key, voters[2], spares[1])
+		}
+		s.SetValues("after the split", "a", "z")
+		time.Sleep(replicationDelay)
+		s.Require(voters[3].Stop())
+		s.Require(voters[4].Stop())
+		startNodes(s, voters[0], voters[1])
+		s.RequireDuration(30*time.Second, func() { s.SetValues("with the returning stores", "a", "z") })
+		s.Network.SetFilter(nil)
+		startNodes(s, voters[3], voters[4])
 	})
 }

@@ -216,4 +216,4 @@ The verdicts are those of model-run testers who wrote none of the changes.
 | `TestCallersCommitTimestampMovesNoOracle` | It relied on an oracle that stands still, and now bounds its advance. | As strict: both versions detect four planted bugs. |
 | `TestDeleteRangeResumesAfterHalfOfItsTimeout` | It makes the new first call. | As strict |
 | The three older tests of `revert` that reverted single keys of one transaction, and the audit's reverts | They pass the option for partial transactions. New tests and half of the simulation's reverts cover the default. | The audit **does not run the default**. |
-| The tests of roles in `test/cli`, and the late fences in the tests of promotions | They verify a gateway as the manual does, and pass `--no-wait`. | REVIEW |
+| The tests of roles in `test/cli`, and the late fences in the tests of promotions | They verify a gateway as the manual does, and pass `--no-wait`. | As strict |

@@ -1,12 +1,15 @@
 package scenarios
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -15,11 +18,28 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// Three of five members and two of three witnesses save a hold. Two of those members and one of those witnesses return on old disks.
 func TestOldWitnessConfirmsNoOldDisksOfTwoMembers(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	scenario.Run(t, testcluster.Config{MetaCount: 5}, func(s *scenario.Scenario) {
+	if violation := rollBackTwoMembersAndAWitness(t, testcluster.Config{MetaCount: 5}); violation != nil {
+		t.Fatal(violation)
+	}
+}
+
+func TestOldWitnessWithAZoneConfirmsNoOldDisksOfTwoMembers(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	zones := map[string]string{"store0": "a", "store1": "b", "store2": "c", "meta0": "a", "meta1": "a", "meta2": "b", "meta3": "b", "meta4": "c"}
+	config := testcluster.Config{MetaCount: 5, ConfigureNode: func(n *testcluster.Node, config *node.Config) { config.Zone = zones[n.Name] }}
+	knownbug.ExpectFailure(t, "with zones, a read quorum with an old witness confirms old members", func() error {
+		return rollBackTwoMembersAndAWitness(t, config)
+	})
+}
+
+// rollBackTwoMembersAndAWitness lets three of five members and two of three witnesses save a hold. Two of those members and one of those
+// witnesses return on old disks.
+func rollBackTwoMembersAndAWitness(t *testing.T, config testcluster.Config) (violation error) {
+	scenario.Run(t, config, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		time.Sleep(time.Second)
 		leader, err := s.FindMetaLeader(s.Context)
@@ -46,9 +66,10 @@ func TestOldWitnessConfirmsNoOldDisksOfTwoMembers(t *testing.T) {
 			return slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" })
 		}
 		if status, err := s.GetStatus(s.WithTimeout(15 * time.Second)); err == nil && !hasHold(status) {
-			s.T.Fatalf("meta has a leader with holds=%v: expected the acknowledged hold, or no leader", status.Holds)
+			violation = fmt.Errorf("meta has a leader with holds=%v: expected the acknowledged hold, or no leader", status.Holds)
 		}
 		s.RestartNodes(absent...)
 		s.WaitForStatus(hasHold)
 	})
+	return violation
 }

@@ -155,23 +155,14 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 	if err != nil {
 		return err
 	}
-	founders, answers, err := s.listFounders(ctx)
-	for deadline := time.Now().Add(founderTimeout); kv.HasCode(err, pb.Code_CODE_UNAVAILABLE) &&
-		time.Now().Before(deadline) && retry.Sleep(ctx, probeInterval) == nil; {
-		founders, answers, err = s.listFounders(ctx)
-	}
+	founders, answers, err := s.waitForFounders(ctx)
 	if err != nil {
 		return err
 	}
 	// The cluster id is a durable random number of the first founder, so a crash while storing it changes nothing.
 	genesis := &pb.Genesis{ClusterId: founders[0].RegistrationToken, Settings: settings, Founders: founders}
 	genesis.ClusterVersion = s.selectInitialVersion(request.MaxClusterVersion, answers)
-	if founders[0].Address == s.config.AdvertiseAddress {
-		err = s.createCluster(ctx, genesis)
-	} else {
-		err = s.callMember(ctx, founders[0].Address, methodCreateCluster, genesis, &pb.Empty{}, electionTimeout)
-	}
-	if err != nil {
+	if err := s.createCluster(ctx, genesis); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(electionTimeout); time.Now().Before(deadline); {
@@ -186,6 +177,17 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 	}
 	return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "the cluster was created, but elected no leader within %s: %v",
 		electionTimeout, s.CheckHealth())
+}
+
+// waitForFounders repeats listFounders for up to founderTimeout while a probe fails. Probes also fail when this node joins the
+// cluster of a concurrent Init, because it then closes its connections. The next attempt reports that cluster.
+func (s *Server) waitForFounders(ctx context.Context) ([]*pb.NodeRecord, []probe, error) {
+	for deadline := time.Now().Add(founderTimeout); ; {
+		founders, answers, err := s.listFounders(ctx)
+		if !kv.HasCode(err, pb.Code_CODE_UNAVAILABLE) || !time.Now().Before(deadline) || retry.Sleep(ctx, probeInterval) != nil {
+			return founders, answers, err
+		}
+	}
 }
 
 // listFounders returns this node and the members of its join list, by address, and their probes, if all of them are empty.
@@ -237,19 +239,19 @@ func (s *Server) listFounders(ctx context.Context) ([]*pb.NodeRecord, []probe, e
 // serveCreateCluster first checks this node's own join list. The caller may have listed its address by mistake, while
 // it waits for the members of an existing cluster.
 func (s *Server) serveCreateCluster(ctx context.Context, genesis *pb.Genesis, _ *pb.Empty) error {
-	if _, _, err := s.listFounders(ctx); err != nil {
+	if _, _, err := s.waitForFounders(ctx); err != nil {
 		return err
 	}
-	return s.createCluster(ctx, genesis)
-}
-
-// createCluster stores genesis on its first founder.
-func (s *Server) createCluster(ctx context.Context, genesis *pb.Genesis) error {
 	if len(genesis.Founders) == 0 || genesis.Settings == nil ||
 		genesis.Founders[0].RegistrationToken != s.directory.GetIdentity().RegistrationToken {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE,
 			"meta member %s is not the first founder of the new cluster: retry `perkv init`", s.config.AdvertiseAddress)
 	}
+	return s.createCluster(ctx, genesis)
+}
+
+// createCluster stores genesis on its first founder, which may be another node.
+func (s *Server) createCluster(ctx context.Context, genesis *pb.Genesis) error {
 	request := genesisRequest{genesis, make(chan error, 1)}
 	for !s.wasInCluster.Load() {
 		select {
@@ -277,6 +279,11 @@ func (s *Server) waitForCluster(ctx context.Context) (state.State, error) {
 		}
 		select {
 		case request := <-s.genesisRequests:
+			// This goroutine makes the call, because joining the cluster before the response would close the call's connection.
+			if first := request.genesis.Founders[0]; first.RegistrationToken != s.directory.GetIdentity().RegistrationToken {
+				request.result <- s.callMember(ctx, first.Address, methodCreateCluster, request.genesis, &pb.Empty{}, electionTimeout)
+				continue
+			}
 			initial := state.NewInitialState(request.genesis, multiraft.InitialIndex, multiraft.InitialTerm)
 			err := s.assignNodeID(request.genesis.Founders[0].NodeId, initial)
 			request.result <- err

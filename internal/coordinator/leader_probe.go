@@ -13,10 +13,10 @@ import (
 
 // A one-phase commit that is sent to a range without a working leader has an unknown outcome, so its secondaries stay locked until
 // that range recovers. Two mechanisms keep such commits rare. A coordinator has a quorum confirm the leader while it prewrites the
-// secondaries. One that is busy with that range has commits in flight at any failure, with two phases too, and only stops sending further ones.
+// secondaries. One that is busy with that range's stores has commits in flight at any failure, with two phases too, and only stops sending further ones.
 
 const (
-	// minBusyCommitCount is the number of one-phase attempts in progress from which a coordinator probes no range that has just responded.
+	// minBusyCommitCount is the number of one-phase attempts in progress from which a coordinator probes no range whose stores have just responded.
 	minBusyCommitCount = 8
 	// maxProbeDelay is how long locked secondaries wait for the response to a probe.
 	maxProbeDelay = 200 * time.Millisecond
@@ -31,7 +31,7 @@ type leaderProbe struct {
 	result   chan error
 }
 
-// startLeaderProbe returns nil if the coordinator is busy with the range of route. The caller has counted its attempt in c.onePhaseCount.
+// startLeaderProbe returns nil if the coordinator is busy with the stores of route. The caller has counted its attempt in c.onePhaseCount.
 func (c *Coordinator) startLeaderProbe(ctx context.Context, route *routing.Route, primaryKey []byte, startTS kv.Timestamp) *leaderProbe {
 	if c.onePhaseCount.Load() >= minBusyCommitCount && c.isRecentlyConfirmed(route) {
 		return nil
@@ -43,7 +43,12 @@ func (c *Coordinator) sendLeaderProbe(ctx context.Context, route *routing.Route,
 	p := &leaderProbe{
 		request: pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, ReadTs: startTS}, result: make(chan error, 1),
 	}
-	c.router.StartTracedRoute(ctx, route, transport.MethodCheckStatus, &p.request, &p.response, func(err error) { p.result <- err })
+	c.router.StartTracedRoute(ctx, route, transport.MethodCheckStatus, &p.request, &p.response, func(err error) {
+		if err == nil {
+			route.RecordQuorumResponse()
+		}
+		p.result <- err
+	})
 	return p
 }
 
@@ -71,18 +76,9 @@ func (c *Coordinator) ConfirmLeader(ctx context.Context, primaryKey []byte, issu
 	return c.router.Send(ctx, &routing.Call{Method: transport.MethodCheckStatus, Request: request, Response: new(pb.CheckStatusResponse), Key: primaryKey})
 }
 
-// recordConfirmation follows a response of the range of route that a quorum has replicated or confirmed.
-func (c *Coordinator) recordConfirmation(route *routing.Route) {
-	progress := c.getCommitProgress(route)
-	progress.confirmedRangeID.Store(route.Range.RangeId)
-	progress.confirmationTime.Store(time.Now().UnixNano())
-}
-
-// isRecentlyConfirmed reports whether the range of route has had a quorum within the lock TTL, which is a few commit latencies.
+// isRecentlyConfirmed reports whether the stores of route have had a quorum within the lock TTL, which is a few commit latencies.
 func (c *Coordinator) isRecentlyConfirmed(route *routing.Route) bool {
-	progress := c.getCommitProgress(route)
-	return progress.confirmedRangeID.Load() == route.Range.RangeId &&
-		time.Duration(time.Now().UnixNano()-progress.confirmationTime.Load()) < c.computeLockTTL(0, false, 0)
+	return route.HasRecentQuorum(c.computeLockTTL(0, false, 0))
 }
 
 // commitProgress tracks the one-phase commits that are in flight to one range.
@@ -90,9 +86,6 @@ type commitProgress struct {
 	pendingCount atomic.Int32
 	updateTime   atomic.Int64 // In Unix nanoseconds: the last response, or the first request after an idle period.
 	blindWrites  blindWriteHistory
-	// The last recordConfirmation, in Unix nanoseconds, and its range. Several ranges can share a commitProgress.
-	confirmationTime atomic.Int64
-	confirmedRangeID atomic.Uint64
 }
 
 func (p *commitProgress) isResponsive(lockTTL time.Duration) bool {

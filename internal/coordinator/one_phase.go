@@ -49,7 +49,7 @@ func (c *Coordinator) sendOnePhaseCommit(
 	err := c.router.CallRoute(ctx, route, method, request, response)
 	if err == nil {
 		progress.updateTime.Store(time.Now().UnixNano())
-		c.recordConfirmation(route)
+		route.RecordQuorumResponse()
 	}
 	return err
 }

@@ -144,7 +144,7 @@ func (c *Coordinator) prewriteOperations(ctx context.Context, startTS kv.Timesta
 		switch err = r.recordResult(err); {
 		case err == nil && r.Response.FailedOperation == nil:
 			lockedKeys = r.appendLockedKeys(lockedKeys)
-			c.recordConfirmation(r.Route)
+			r.Route.RecordQuorumResponse()
 			continue
 		case err != nil && routing.MayHaveApplied(err):
 			c.rollBackInBackground(startTS, r.appendLockedKeys(nil), r.listRowPrefixes())

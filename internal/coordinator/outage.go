@@ -76,7 +76,7 @@ func (c *Coordinator) waitForExternalRanges(ctx context.Context, prewrite Prewri
 		return nil
 	}
 	if err = c.WaitForLeader(ctx, route, prewrite.PrimaryKey); err == nil {
-		c.recordConfirmation(route)
+		route.RecordQuorumResponse()
 	}
 	return removeUnknownCode(err)
 }

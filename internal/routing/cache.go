@@ -26,6 +26,8 @@ type routeCache struct {
 	mutex sync.Mutex
 	tree  *btree.BTreeG[cacheEntry]
 	nodes map[kv.NodeID]*node
+
+	voterSetQuorumTimes map[string]*quorumTime
 }
 
 func newRouteCache(pool *transport.Pool) *routeCache {
@@ -34,6 +36,8 @@ func newRouteCache(pool *transport.Pool) *routeCache {
 		pool:  pool,
 		tree:  btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
 		nodes: map[kv.NodeID]*node{},
+
+		voterSetQuorumTimes: map[string]*quorumTime{},
 	}
 	c.published.Store(c.tree.Copy())
 	return c
@@ -107,7 +111,7 @@ func (c *routeCache) insertDescriptor(descriptor *pb.RangeDescriptor) (route *Ro
 	}
 
 	// The copy releases the buffer of the message that carried descriptor.
-	route = &Route{Range: cloneDescriptor(descriptor)}
+	route = &Route{Range: cloneDescriptor(descriptor), voterSetQuorumTime: c.getVoterSetQuorumTime(descriptor.Membership)}
 	for _, replicaID := range kv.ListReplicas(descriptor.Membership) {
 		route.replicas = append(route.replicas, c.getNode(kv.GetNodeID(replicaID)))
 	}

@@ -16,6 +16,8 @@ type node struct {
 	id       kv.NodeID
 	endpoint atomic.Pointer[endpoint] // Nil while the address is unknown.
 	queries  queryQueue
+
+	quorumTime quorumTime // Of the ranges that it leads.
 }
 
 // endpoint is the address of a node with its LaneRequest connection.
@@ -37,6 +39,8 @@ type Route struct {
 	hasReverseCall atomic.Bool
 	isRefusing     atomic.Bool               // See recordPrewrite.
 	voters         atomic.Pointer[voterList] // Nil until a read has returned one.
+
+	voterSetQuorumTime *quorumTime // Never nil.
 
 	mutex       sync.Mutex
 	term        uint64    // Highest term whose leader is known.
@@ -132,7 +136,7 @@ func (r *Route) skipTarget(failed *node) {
 
 // narrowBounds returns a Route with the replicas and leader of r for [startKey, endKey).
 func (r *Route) narrowBounds(startKey, endKey []byte) *Route {
-	narrowed := &Route{replicas: r.replicas, Range: &pb.RangeDescriptor{
+	narrowed := &Route{replicas: r.replicas, voterSetQuorumTime: r.voterSetQuorumTime, Range: &pb.RangeDescriptor{
 		RangeId: r.Range.RangeId, StartKey: startKey, EndKey: endKey, Version: r.Range.Version,
 		Membership: r.Range.Membership,
 	}}

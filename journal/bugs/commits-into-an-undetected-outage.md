@@ -6,9 +6,10 @@
 - **Cause:** a secondary's lock was taken, or a commit sent, without evidence that the primary's range had a quorum. Only that range can then remove the lock.
   - A coordinator sent no probe while 8 one-phase commits were in progress in *any* range.
   - The TiKV front end prewrote all ranges in parallel. Unlike a native coordinator, it cannot roll a secondary back alone: another front end may have completed the same request.
-- **Fix:** a probe is omitted only if the primary's own range has responded within the lock TTL. Without such a response, the front end has a quorum confirm that range before it locks
-  a key in another. It also waits for ranges that are known to fail, as native commits do.
-- **Rejected:** taking recent frames of the range's stores as evidence. That would save most probes in a large cluster, but misses a partition between stores.
-- **Cost:** a busy client sends one status request for each commit to a range that it has not used within the lock TTL. That is rare with few ranges, and an estimated half of the commits with 48 clients on 60
-  stores, which were not measured. A TiKV prewrite with keys outside the primary's range takes two more round trips in that case.
-- **Tests:** `TestClientThatIsBusyInOtherRangesSendsNoCommitIntoAnOutage` and `TestExternalPrewriteLocksNoSecondaryDuringAnOutageOfItsPrimary`.
+- **Fix:** a probe is omitted only if, within the lock TTL, a quorum has confirmed a response of the primary's leader store, and one of a range with the same voter stores. Without both, the front
+  end has a quorum confirm that range before it locks a key in another. It also waits for ranges that are known to fail, as native commits do.
+- **Rejected:** taking any recent frames of the range's stores as evidence misses a partition between stores. The first fix required a response of the range itself. With 1,200 ranges on 9 stores, that
+  cost 1.7 frames of the stores for a transfer (13.2 against 11.5) and a tenth of their allocations, and the cost grew with the number of ranges.
+- **Cost:** one status request for a commit without that evidence, which is rare for a busy client, because placement bounds the number of voter sets. A TiKV prewrite with keys outside the primary's range
+  takes two more round trips in that case. A leader that is cut off from only one of its voter sets can still receive a commit, whose keys then wait for that range's election.
+- **Tests:** `TestRecentQuorumNeedsEvidenceOfTheLeaderAndOfTheVoterSet`, `TestClientThatIsBusyInOtherRangesSendsNoCommitIntoAnOutage` and `TestExternalPrewriteLocksNoSecondaryDuringAnOutageOfItsPrimary`.

@@ -100,7 +100,7 @@ and return on images from the time of the pause.
 | Among three members, the resumed leader kept its term beside two old disks, and the witnesses saved its positions. On real processes it acknowledged a hold, without the one of the later term. | A leader that finds a later term on a witness repeats the confirmation. Refusing that witness instead could block it for good after a lost history. | `TestDeposedLeaderBesideOldDisksAcknowledgesNothing` |
 
 The second case is a lost majority, and the fix covers only part of it. The leader's write quorum may miss the later one if w is no majority of n. If its clock
-was paused too, it can also issue the rest of its last bound, at most 0.6 s with fast disks, before it calls a witness.
+was paused too, it can also issue the rest of its last bound, at most 0.6 s with fast disks, before it calls a witness. [A later fix](bugs/old-disks-revive-a-deposed-leader.md) covers both.
 
 These schedules found nothing:
 

@@ -41,6 +41,8 @@ type testMember struct {
 	server        *Server
 	cancel        context.CancelFunc
 	result        chan error // Nil while the member is stopped.
+
+	pausedWallTime atomic.Pointer[time.Time] // If it is not nil, the member's wall clock stands at it.
 }
 
 // runCluster calls test with memberCount empty members that list each other.
@@ -88,7 +90,12 @@ func (m *testMember) startProcess() {
 	config := node.Config{
 		FS: m.disk, Network: c.network.GetHost(m.host), DataDirectory: "/data", ListenAddress: m.address,
 		JoinAddresses: m.joinAddresses, MemoryLimit: 32 << 20,
-		GetWallTime: func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
+		GetWallTime: func() time.Time {
+			if pausedTime := m.pausedWallTime.Load(); pausedTime != nil {
+				return *pausedTime
+			}
+			return time.Now().Add(time.Duration(c.clockOffset.Load()))
+		},
 	}
 	if os.Getenv("PERKV_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(c.Output(), nil)).With("host", m.host)

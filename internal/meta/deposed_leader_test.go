@@ -107,3 +107,35 @@ func TestDeposedLeaderBesideOldDisksAcknowledgesNothing(t *testing.T) {
 		}
 	})
 }
+
+// The clock of the deposed leader was paused too, so its last bound has timestamps left. It reaches no witness.
+func TestDeposedLeaderBesideOldDisksIssuesNoTimestamp(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.startServing(nil, "a", "b", "c")
+		c.waitForVoters(3)
+		time.Sleep(2 * time.Second) // Every store is a witness.
+		deposed, followers := c.findMembers()
+		resumeLeader, pauseTime := deposed.pauseLeader(), time.Now()
+		defer resumeLeader()
+		bound := deposed.server.getLeader().getState().OracleBound
+		deposed.pausedWallTime.Store(&pauseTime)
+		c.loseLaterTerm([]*testMember{deposed}, followers, nil)
+		time.Sleep(250 * time.Millisecond) // The deposed leader hears the followers, which have not campaigned yet.
+		resumeLeader()
+		time.Sleep(3 * time.Second)
+		l := deposed.server.getLeader()
+		if l == nil {
+			c.Fatalf("%s does not lead: expected it to keep its term", deposed.host)
+		}
+		directive, peer := l.directive.Load().message, c.pool.GetPeer(deposed.address, transport.LaneRequest)
+		for _, isConfirmedByCaller := range []bool{false, true} {
+			request, response := &pb.GetTimestampsRequest{
+				Count: 1, IsConfirmedByCaller: isConfirmedByCaller, DirectiveTerm: directive.Term, DirectiveVersion: directive.Version,
+			}, &pb.GetTimestampsResponse{}
+			if peer.Call(c.Context(), transport.MethodGetTimestamps, request, response, 5*time.Second) == nil {
+				c.Errorf("timestamp=%d is_confirmed_by_caller=%t: expected none, because a later term has passed bound=%d",
+					response.LastTs, isConfirmedByCaller, bound)
+			}
+		}
+	})
+}

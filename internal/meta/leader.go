@@ -29,10 +29,11 @@ const (
 // leader holds everything that belongs to one term in which this member leads.
 type leader struct {
 	*member
-	term      uint64
-	group     *multiraft.Group
-	stop      context.CancelFunc
-	startTime time.Time
+	term        uint64
+	group       *multiraft.Group
+	stop        context.CancelFunc
+	termContext context.Context // It ends with stop.
+	startTime   time.Time
 
 	clock          uptimeClock
 	gcRound        gcRound
@@ -76,11 +77,12 @@ type leaderPlacement struct {
 func startLeader(m *member, term uint64) *leader {
 	current := m.machine.getState()
 	l := &leader{member: m, term: term, group: m.machine.group.Load(), startTime: time.Now()}
-	l.oracle = oracle.New(l, current.OracleBound, m.server.config.GetWallTime)
+	l.oracle = oracle.New(oracleGroup{l}, current.OracleBound, m.server.config.GetWallTime)
 	l.clock.uptime, l.clock.readTime = time.Duration(current.UptimeMs)*time.Millisecond, l.startTime
 	l.stores.restoreStores(current)
 	l.retentionFloor.extendExpiry(current.UptimeMs, retentionNoticeDelay)
 	l.witnesses.initialize()
+	l.confirmation.initialize()
 	l.nextRangeID.Store(current.NextRangeId)
 	l.executor = placement.NewExecutor(placement.ExecutorConfig{
 		Directory:    &l.directory,
@@ -91,8 +93,8 @@ func startLeader(m *member, term uint64) *leader {
 	})
 	l.silenceChanges = make(chan struct{}, 1)
 	l.directive.Store(&directive{message: &pb.OracleDirective{Term: term}})
-	var ctx context.Context
-	ctx, l.stop = context.WithCancel(m.ctx)
+	l.termContext, l.stop = context.WithCancel(m.ctx)
+	ctx := l.termContext
 	if delay := l.oracle.PauseRequests(m.machine.leaderClock.estimateTime()); delay > 0 {
 		m.goroutines.Go(func() {
 			_ = retry.Sleep(ctx, delay) // If the term has ended, the queued requests fail their confirmation.
@@ -102,7 +104,7 @@ func startLeader(m *member, term uint64) *leader {
 	for _, run := range []func(context.Context){
 		l.runTicks, l.runDirectives, l.runPlacement, l.runMembership, l.runStoreProbes, l.runWitnessRounds, l.runWitnessChanges,
 		l.runOracleHandover, l.runStoreHealth,
-		l.runUpgrade,
+		l.runUpgrade, l.runVoterConfirmations,
 	} {
 		m.goroutines.Go(func() { run(ctx) })
 	}
@@ -129,7 +131,7 @@ func (l *leader) RaiseBound(bound kv.Timestamp, done func(error)) {
 	})
 }
 
-// ConfirmLeadership implements oracle.Group.
+// ConfirmLeadership calls done with nil once a quorum has confirmed the term later than this call.
 func (l *leader) ConfirmLeadership(done func(error)) { l.group.ConfirmLeadership(l.term, done) }
 
 func (l *leader) startProposal(command *pb.MetaCommand, done func(error)) {

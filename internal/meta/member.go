@@ -56,7 +56,6 @@ type member struct {
 
 	positionMutex  sync.Mutex
 	storePositions map[kv.NodeID]*pb.LogPosition // The highest position of each meta member that a store has sent.
-	witnessedTerm  uint64                        // The highest term of a witnessed entry that a store has sent.
 }
 
 // runMemberDespiteDamage is runMember, repeated after a read has found damage in the log.

@@ -283,7 +283,6 @@ func (m *member) receiveStorePositions(storeID kv.NodeID, answer *pb.LogPosition
 	}
 	m.positionMutex.Lock()
 	defer m.positionMutex.Unlock()
-	m.witnessedTerm = max(m.witnessedTerm, answer.WitnessedEntry.GetTerm())
 	for _, position := range answer.Positions {
 		if current.GetNode(position.NodeId).GetIsMeta() &&
 			state.IsPositionAhead(position, m.storePositions[position.NodeId]) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
@@ -25,9 +26,15 @@ import (
 // startConfirmation is the progress of a leader's waitForConfirmedQuorum.
 type startConfirmation struct {
 	isComplete atomic.Bool
-	isRepeated bool // See confirmAfterLaterTerm. Only runWitnessRounds uses it.
+	voters     atomic.Pointer[confirmedVoters] // Never nil.
+	wake       chan struct{}                   // Signals that voters may be outdated.
 	// unconfirmedPeer is the last response of a voter that waits for stores, or nil.
 	unconfirmedPeer atomic.Pointer[pb.ProbeMemberResponse]
+}
+
+func (c *startConfirmation) initialize() {
+	c.wake = make(chan struct{}, 1)
+	c.voters.Store(&confirmedVoters{superseded: make(chan struct{})})
 }
 
 // listUnconfirmingStores returns nil if the member's start is confirmed, and otherwise the witnesses that may still confirm it.
@@ -46,7 +53,12 @@ func (m *member) describeStartConfirmation(request *pb.ProbeMemberRequest, respo
 			response.WitnessedEntry = &pb.EntryId{Term: witnessed.AppliedTerm, Index: witnessed.AppliedIndex}
 		}
 	}
-	if request.LeaderTerm == 0 || m.diskCheck.isHistoryWitnessed.Load() {
+	if request.LeaderTerm == 0 {
+		return
+	}
+	group := m.machine.group.Load()
+	if response.IsStartUnconfirmed = group != nil && group.GetTerm() > request.LeaderTerm; response.IsStartUnconfirmed ||
+		m.diskCheck.isHistoryWitnessed.Load() {
 		return
 	}
 	// Until it has applied an entry of the leader, the member may know only a former committee.
@@ -70,8 +82,11 @@ func (m *member) followWitnessedEntry(witnessed *pb.EntryId) {
 	}
 }
 
-// waitForConfirmedQuorum returns once the starts of the leader and of a quorum of the voters are confirmed, or ctx has ended.
-func (l *leader) waitForConfirmedQuorum(ctx context.Context) {
+// waitForConfirmedQuorum returns once the starts of the leader and of a quorum of the voters are confirmed, or ctx has ended. The
+// incarnations of confirmed, which may be nil, only need to attest the term.
+func (l *leader) waitForConfirmedQuorum(ctx context.Context, confirmed *multiraft.VoterList) error {
+	l.confirmation.unconfirmedPeer.Store(nil)
+	startTime := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var confirmedIDs sync.Map
@@ -86,7 +101,7 @@ func (l *leader) waitForConfirmedQuorum(ctx context.Context) {
 			if !slices.Contains(probedIDs, record.NodeId) {
 				probedIDs = append(probedIDs, record.NodeId)
 				l.host.StartGoroutine(func() {
-					if l.waitForConfirmedMember(ctx, record) == nil {
+					if l.waitForConfirmedMember(ctx, record, findVoter(confirmed, record.NodeId)) == nil {
 						confirmedIDs.Store(record.NodeId, true)
 					}
 				})
@@ -97,32 +112,23 @@ func (l *leader) waitForConfirmedQuorum(ctx context.Context) {
 		} else if hasVoterQuorum(current.Membership, isConfirmed) && l.recordLostWitnesses() == nil {
 			l.diskCheck.isHistoryWitnessed.Store(true)
 			l.confirmation.isComplete.Store(true)
-			return
+			return nil
 		}
-		if backoff.Wait(ctx) != nil {
-			return
+		if time.Since(startTime) >= overdueWaitDuration { // A repetition usually takes one round trip, and then fails no request.
+			l.confirmation.isComplete.Store(false)
+		}
+		if err := backoff.Wait(ctx); err != nil {
+			return err
 		}
 	}
 }
 
-// confirmAfterLaterTerm repeats waitForConfirmedQuorum, once, if a witness has saved an entry of a later term. The leader is then
-// deposed, and only voters that have restarted on old disks can still follow it. It may continue after the confirmation, because
-// the entry may also be from a history that was lost for good.
-func (l *leader) confirmAfterLaterTerm(ctx context.Context) error {
-	l.positionMutex.Lock()
-	hasLaterTerm := l.witnessedTerm > l.term
-	l.positionMutex.Unlock()
-	if hasLaterTerm && !l.confirmation.isRepeated {
-		l.confirmation.isRepeated = true
-		l.confirmation.isComplete.Store(false)
-		l.waitForConfirmedQuorum(ctx)
-	}
-	return ctx.Err()
-}
-
-// waitForConfirmedMember probes the member of record until its start is confirmed.
-func (l *leader) waitForConfirmedMember(ctx context.Context, record *pb.NodeRecord) error {
+// waitForConfirmedMember probes the member of record until its start is confirmed. confirmed is its last confirmed incarnation, or nil.
+func (l *leader) waitForConfirmedMember(ctx context.Context, record *pb.NodeRecord, confirmed *pb.Voter) error {
 	for backoff := (retry.Backoff{Initial: minWitnessRetryDelay, Maximum: probeInterval}); ; {
+		if l.isAttestedBy(ctx, record.Address, confirmed) {
+			return nil
+		}
 		request, response := l.server.newProbeRequest(), &pb.ProbeMemberResponse{}
 		request.LeaderTerm = l.term
 		err := l.server.callMember(ctx, record.Address, methodProbeMember, request, response, probeTimeout)

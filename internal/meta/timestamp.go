@@ -51,7 +51,7 @@ func (s *Server) serveTimestamps(request *pb.GetTimestampsRequest, responder tra
 	s.metrics.timestamps.Add(float64(request.Count))
 	current, response := l.directive.Load(), &pb.GetTimestampsResponse{}
 	if request.DirectiveTerm == current.message.Term && request.DirectiveVersion == current.message.Version {
-		response.IsUnconfirmed = request.IsConfirmedByCaller && current.voters.IsCurrent()
+		response.IsUnconfirmed = request.IsConfirmedByCaller && current.voters.IsCurrent() && l.areVotersConfirmed()
 	} else if request.AcceptsDirective {
 		response.Directive = current.message
 	}

@@ -118,8 +118,6 @@ func (l *leader) waitForWitnesses(ctx context.Context) error {
 // runWitnessRounds is the only writer of witnessState.witnessed.
 func (l *leader) runWitnessRounds(ctx context.Context) {
 	defer func() { close(l.witnesses.witnessed.Swap(nil).superseded) }()
-	// Saved positions of a second history would replace the records that reveal it.
-	l.waitForConfirmedQuorum(ctx)
 	for ctx.Err() == nil {
 		startTime, current := time.Now(), l.getState()
 		positions := &pb.LogPositions{
@@ -127,9 +125,13 @@ func (l *leader) runWitnessRounds(ctx context.Context) {
 			WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex},
 			MetaSummary:    current.EncodeSummary(),
 		}
+		// Saved positions of a second history would replace the records that reveal it.
+		if l.waitForConfirmedVoters(ctx) != nil {
+			return
+		}
 		// A voter may have restarted on an old disk, and asked the stores, before they saved positions. The barrier proves that a
 		// quorum still holds the entries.
-		if l.savePositionsOnQuorum(ctx, current, positions) && l.confirmAfterLaterTerm(ctx) == nil && l.commitBarrier(ctx) == nil {
+		if l.savePositionsOnQuorum(ctx, current, positions) && l.commitBarrier(ctx) == nil && l.waitForConfirmedVoters(ctx) == nil {
 			close(l.witnesses.witnessed.Swap(&witnessedVersion{current, make(chan struct{})}).superseded)
 		}
 		_ = retry.Sleep(ctx, minRoundInterval-time.Since(startTime))

@@ -37,20 +37,25 @@ func (j *restoreJob) compareCluster(ctx context.Context) error {
 		return err
 	}
 	defer snapshot.Close()
-	files := j.manifest.Files
+	return j.compareSnapshot(ctx, snapshot, j.manifest, j.Concurrency)
+}
+
+// compareSnapshot returns ErrNotEmpty unless snapshot has exactly the rows of m.
+func (o *Options) compareSnapshot(ctx context.Context, snapshot *client.Snapshot, m *manifest, concurrency int) error {
+	files := m.Files
 	if len(files) == 0 {
-		_, err := j.listMissingRows(ctx, snapshot, 0, nil)
+		_, err := o.listMissingRows(ctx, snapshot, m, 0, nil)
 		return err
 	}
-	addProgress := j.newProgressCounter(PhaseCompare, j.manifest.summarizeFiles().DataSize)
-	readers := sync.Pool{New: func() any { return &fileReader{Options: &j.Options} }}
-	return runInParallel(ctx, j.Concurrency, len(files), func(ctx context.Context, index int) error {
+	addProgress := o.newProgressCounter(PhaseCompare, m.summarizeFiles().DataSize)
+	readers := sync.Pool{New: func() any { return &fileReader{Options: o} }}
+	return runInParallel(ctx, concurrency, len(files), func(ctx context.Context, index int) error {
 		reader := readers.Get().(*fileReader)
 		defer readers.Put(reader)
-		if err := reader.readFile(ctx, j.manifest, files[index]); err != nil {
+		if err := reader.readFile(ctx, m, files[index]); err != nil {
 			return err
 		}
-		missingRows, err := j.listMissingRows(ctx, snapshot, index, reader.listRows())
+		missingRows, err := o.listMissingRows(ctx, snapshot, m, index, reader.listRows())
 		if err != nil {
 			return err
 		}
@@ -64,17 +69,17 @@ func (j *restoreJob) compareCluster(ctx context.Context) error {
 
 // listMissingRows returns those of rows, the content of the file at index, that snapshot lacks. A file is loaded in
 // order, so anything but a prefix of rows, up to the next file, was written by another program.
-func (j *restoreJob) listMissingRows(
-	ctx context.Context, snapshot *client.Snapshot, index int, rows []client.KeyValue,
+func (o *Options) listMissingRows(
+	ctx context.Context, snapshot *client.Snapshot, m *manifest, index int, rows []client.KeyValue,
 ) ([]client.KeyValue, error) {
 	var startKey, endKey []byte
 	if index > 0 {
 		startKey = rows[0].Key
 	}
-	if index+1 < len(j.manifest.Files) {
-		endKey = j.manifest.Files[index+1].FirstKey
+	if index+1 < len(m.Files) {
+		endKey = m.Files[index+1].FirstKey
 	}
-	err := j.scanSpan(ctx, snapshot, startKey, endKey, func(row client.KeyValue) error {
+	err := o.scanSpan(ctx, snapshot, startKey, endKey, func(row client.KeyValue) error {
 		if kv.IsRestoreMarker(row.Key) {
 			return nil
 		}

@@ -49,6 +49,8 @@ type uploader struct {
 	logStartTS kv.Timestamp
 	writtenTS  kv.Timestamp // The end of the last log object whose write has begun.
 	history    history
+	// comparisonTS is that of the last ruleOutLoss that has succeeded. It does not cover a base that was unfinished then.
+	comparisonTS kv.Timestamp
 	// baseTS is that of a base from which the log had no gap at the last audit, or 0. chainEndTS was restorable then.
 	baseTS, chainEndTS kv.Timestamp
 	logErr, baseErr    error // The last results.

@@ -97,11 +97,22 @@ func (u *uploader) takeBase(ctx context.Context) error {
 		if err := u.waitForLog(ctx, &options, u.lastAttemptTS); err != nil {
 			return err
 		}
-		return options.retryStep(ctx, func(ctx context.Context) error { return u.checkSameHistory(ctx, u.lastAttemptTS) })
+		return options.retryStep(ctx, func(ctx context.Context) error { return u.checkBaseHistory(ctx, u.lastAttemptTS) })
 	})
 	if err == nil {
 		u.reportEvent("stored a base with %d rows (%s) at %s", summary.RowCount, humanize.Bytes(uint64(summary.DataSize)), FormatTimestamp(summary.Timestamp))
 	}
+	return err
+}
+
+// checkBaseHistory is checkSameHistory for the unfinished base at ts, which may have read a lost commit that the log lacks.
+func (u *uploader) checkBaseHistory(ctx context.Context, ts kv.Timestamp) error {
+	err := u.checkSameHistory(ctx, ts)
+	u.updateState(func() {
+		if err == nil && ts < u.comparisonTS {
+			err = fmt.Errorf("%w, before %s", errHistoryChanged, FormatTimestamp(u.comparisonTS))
+		}
+	})
 	return err
 }
 

@@ -42,12 +42,17 @@ func (u *uploader) runLog(ctx context.Context) error {
 			return err
 		}
 		// A recovery ends every running feed, and may still admit a new one.
-		if isLost := isHistoryLost(err); isLost && u.getCursor() != startTS {
+		if isHistoryLost(err) && u.getCursor() != startTS {
 			continue
-		} else if isLost {
-			if err = u.leaveGap(ctx, err); err == nil {
-				continue
-			}
+		}
+		if errors.Is(err, errHistoryChanged) {
+			err = u.ruleOutLoss(ctx, err)
+		}
+		if isHistoryLost(err) {
+			err = u.leaveGap(ctx, err)
+		}
+		if err == nil {
+			continue
 		}
 		u.recordLogResult(err)
 		if retry.Sleep(ctx, maxFailureDelay) != nil {

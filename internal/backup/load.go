@@ -99,5 +99,5 @@ func (j *restoreJob) skipLoadedRows(ctx context.Context, index int, rows []clien
 		return nil, err
 	}
 	defer snapshot.Close()
-	return j.listMissingRows(ctx, snapshot, index, rows)
+	return j.listMissingRows(ctx, snapshot, j.manifest, index, rows)
 }

@@ -74,6 +74,20 @@ func (s *replayStep) buildMutations() {
 	}
 }
 
+// cutAtRestore ends s before the source began a restore, and then returns an error. Cluster version 2 protects no range during the
+// restore of a single backup, so its log shows each part of it.
+func (s *replayStep) cutAtRestore() error {
+	index := slices.IndexFunc(s.changes, func(change kv.Change) bool { return kv.IsRestoreMarker(change.Key) && change.Value != nil })
+	if index < 0 {
+		return nil
+	}
+	restoreTS := s.changes[index].CommitTS
+	s.changes = slices.DeleteFunc(s.changes, func(change kv.Change) bool { return change.CommitTS >= restoreTS })
+	s.untilTS = restoreTS - 1
+	return fmt.Errorf("the source began a restore at %s, which a standby cannot pass: once it has finished, make a new cluster the standby",
+		FormatTimestamp(restoreTS))
+}
+
 // replayChain applies the changes of chain from the marker's appliedTS to targetTS. It shrinks the steps until their locks fit in the
 // memory of the stores. reportProgress may be nil.
 func (j *restoreJob) replayChain(ctx context.Context, chain *logChain, targetTS kv.Timestamp, reportProgress func(Progress)) error {
@@ -92,7 +106,7 @@ func (j *restoreJob) replayChain(ctx context.Context, chain *logChain, targetTS 
 
 // replayEntries prepares each transaction while the previous one commits.
 func (j *restoreJob) replayEntries(ctx context.Context, entries []logEntry, targetTS kv.Timestamp, reportProgress func(Progress)) error {
-	afterTS := j.marker.appliedTS
+	afterTS, isServing := j.marker.appliedTS, j.marker.stage == stageStandby
 	if afterTS >= targetTS {
 		return nil
 	}
@@ -101,11 +115,16 @@ func (j *restoreJob) replayEntries(ctx context.Context, entries []logEntry, targ
 	var readErr error // It must not cancel the transaction in progress, or a corrupt object would also block the earlier ones.
 	group.Go(func() error {
 		defer close(steps)
-		readErr = j.catalog.readSteps(ctx, entries, afterTS, targetTS, j.stepSize, func(step *replayStep) error {
+		readErr = j.catalog.readSteps(ctx, entries, afterTS, targetTS, j.stepSize, func(step *replayStep) (err error) {
+			if isServing {
+				if err = step.cutAtRestore(); step.untilTS == step.afterTS {
+					return err
+				}
+			}
 			step.buildMutations()
 			select {
 			case steps <- step:
-				return nil
+				return err
 			case <-ctx.Done():
 				return ctx.Err()
 			}

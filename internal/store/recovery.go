@@ -24,6 +24,7 @@ type recoveryState struct {
 	quarantined   []multiraft.UninitializedReplica // Constant once the host has started.
 	metaPositions *metaPositions
 	outbox        *incident.Outbox
+	startBounds   []startBound // Constant once the host has started.
 	epochs        *storeEpochs
 	fenceCalls    *fenceCallTracker
 	excluded      *excludedReplicas
@@ -45,6 +46,9 @@ func (s *store) recoverReplicas(ctx context.Context, recorded *pb.LogPosition) e
 		return err
 	}
 	if err := s.replicas.update(func() error { return s.addReplicas(ranges, false) }); err != nil {
+		return err
+	}
+	if err := s.measureStartBounds(); err != nil {
 		return err
 	}
 	if err := s.startQuarantine(); err != nil {

@@ -1,11 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"sort"
 	"time"
 
 	"github.com/perkv/perkv/internal/incident"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/version"
@@ -20,6 +23,40 @@ func (s *store) startOutbox() {
 			return s.meta.Call(ctx, transport.MethodReportIncident, report, &pb.Empty{})
 		})
 	})
+}
+
+// startBound is the complete_ts of a replica's checkpoint. It also holds for the ranges that later splits create.
+type startBound struct {
+	descriptor *pb.RangeDescriptor
+	completeTS kv.Timestamp
+}
+
+// measureStartBounds precedes the start of the host, which applies entries.
+func (s *store) measureStartBounds() error {
+	for view := range s.replicas.listViews() {
+		completeTS, err := view.columns.GetCompleteTS(view.idleMarkTS)
+		if err != nil {
+			return err
+		}
+		s.startBounds = append(s.startBounds, startBound{view.descriptor, completeTS})
+	}
+	return nil
+}
+
+// findFirstUncertainTS returns the lowest timestamp of a commit that the logs of groups may have lost, or 0 if that is unknown.
+func (s *store) findFirstUncertainTS(groups []multiraft.DiscardedEntries, spans map[uint64]*pb.KeySpan) kv.Timestamp {
+	firstTS := ^kv.Timestamp(0)
+	for _, entries := range groups {
+		span := spans[entries.GroupID]
+		index := sort.Search(len(s.startBounds), func(index int) bool {
+			return bytes.Compare(s.startBounds[index].descriptor.StartKey, span.GetStartKey()) > 0
+		}) - 1
+		if span == nil || index < 0 || !kv.ContainsKey(s.startBounds[index].descriptor, span.StartKey) {
+			return 0
+		}
+		firstTS = min(firstTS, s.startBounds[index].completeTS+1)
+	}
+	return firstTS
 }
 
 // recordDiscard implements multiraft.Config.RecordDiscard.
@@ -37,6 +74,9 @@ func (s *store) recordDiscard(discard multiraft.Discard) error {
 			RangeId: entries.GroupID, Span: spans[entries.GroupID], StoreIds: incident.ListStoreIDs(entries.Membership),
 			FirstIndex: entries.FirstIndex, LastIndex: entries.LastIndex,
 		})
+	}
+	if discard.Cause == multiraft.DiscardLostPeer {
+		record.FirstUncertainTs = s.findFirstUncertainTS(discard.Groups, spans)
 	}
 	return s.outbox.AddReport(&pb.IncidentReport{Incident: record})
 }

@@ -176,6 +176,7 @@ type Incident struct {
 	OmittedRangeCount    uint64                 `protobuf:"varint,8,opt,name=omitted_range_count,json=omittedRangeCount,proto3" json:"omitted_range_count,omitempty"`          // The affected ranges that ranges had no capacity for.
 	OmittedIncidentCount uint64                 `protobuf:"varint,9,opt,name=omitted_incident_count,json=omittedIncidentCount,proto3" json:"omitted_incident_count,omitempty"` // Later incidents that a full queue or log had no capacity for.
 	IsAcknowledged       bool                   `protobuf:"varint,10,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
+	FirstUncertainTs     uint64                 `protobuf:"varint,240,opt,name=first_uncertain_ts,json=firstUncertainTs,proto3" json:"first_uncertain_ts,omitempty"` // Of a lost store: no commit before it is lost. 0 if unknown.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -280,6 +281,13 @@ func (x *Incident) GetIsAcknowledged() bool {
 	return false
 }
 
+func (x *Incident) GetFirstUncertainTs() uint64 {
+	if x != nil {
+		return x.FirstUncertainTs
+	}
+	return 0
+}
+
 // AcknowledgeIncidentsRequest fails with CODE_NOT_FOUND, and changes nothing, if an id was never assigned.
 type AcknowledgeIncidentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +345,7 @@ const file_perkvpb_incident_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\"\x87\x03\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\"\xb6\x03\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12/\n" +
@@ -350,7 +358,8 @@ const file_perkvpb_incident_proto_rawDesc = "" +
 	"\x13omitted_range_count\x18\b \x01(\x04R\x11omittedRangeCount\x124\n" +
 	"\x16omitted_incident_count\x18\t \x01(\x04R\x14omittedIncidentCount\x12'\n" +
 	"\x0fis_acknowledged\x18\n" +
-	" \x01(\bR\x0eisAcknowledged\"/\n" +
+	" \x01(\bR\x0eisAcknowledged\x12-\n" +
+	"\x12first_uncertain_ts\x18\xf0\x01 \x01(\x04R\x10firstUncertainTs\"/\n" +
 	"\x1bAcknowledgeIncidentsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids*\x9b\x02\n" +
 	"\fIncidentKind\x12\x1d\n" +

@@ -60,6 +60,7 @@ func (m *Incident) CloneVT() *Incident {
 	r.OmittedRangeCount = m.OmittedRangeCount
 	r.OmittedIncidentCount = m.OmittedIncidentCount
 	r.IsAcknowledged = m.IsAcknowledged
+	r.FirstUncertainTs = m.FirstUncertainTs
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*AffectedRange, len(rhs))
 		for k, v := range rhs {
@@ -184,6 +185,9 @@ func (this *Incident) EqualVT(that *Incident) bool {
 		return false
 	}
 	if this.IsAcknowledged != that.IsAcknowledged {
+		return false
+	}
+	if this.FirstUncertainTs != that.FirstUncertainTs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -328,6 +332,13 @@ func (m *Incident) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstUncertainTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUncertainTs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsAcknowledged {
 		i--
@@ -519,6 +530,9 @@ func (m *Incident) SizeVT() (n int) {
 	}
 	if m.IsAcknowledged {
 		n += 2
+	}
+	if m.FirstUncertainTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstUncertainTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1000,6 +1014,25 @@ func (m *Incident) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAcknowledged = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUncertainTs", wireType)
+			}
+			m.FirstUncertainTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUncertainTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1612,6 +1645,25 @@ func (m *Incident) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAcknowledged = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUncertainTs", wireType)
+			}
+			m.FirstUncertainTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUncertainTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

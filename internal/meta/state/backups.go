@@ -65,10 +65,10 @@ func (d Draft) recordBackup(request *pb.ReportBackupRequest) error {
 	return nil
 }
 
-// FindLastWriteLoss returns the id of the last incident that has lost writes outside a recovery, or 0.
+// FindLastWriteLoss returns the id of the last incident that may have lost writes outside a recovery, or 0.
 func (s State) FindLastWriteLoss() uint64 {
 	for _, recorded := range slices.Backward(s.Incidents) {
-		if incident.LosesWrites(recorded) {
+		if incident.MayLoseWrites(recorded) {
 			return recorded.Id
 		}
 	}

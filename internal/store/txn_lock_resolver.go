@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,9 @@ import (
 const (
 	maxParallelLookups = 128
 	maxCachedOutcomes  = 4096
+	// minAbsentPrimaryAge is the age of a leader-timed lock from which readers and sweeps roll its absent primary back. Its coordinator
+	// cannot send a keep-alive before the primary exists, and a reader passes the lock without a rollback.
+	minAbsentPrimaryAge = time.Second
 )
 
 // statusQuery says what a look-up at a primary must achieve if the transaction is undecided.
@@ -84,7 +88,7 @@ func (l *statusLookup) isAnswerTo(query statusQuery) bool {
 // getStatus asks the primary of lock, or shares the answer of another caller.
 func (s *store) getStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStatusResponse, error) {
 	table, id := &s.statuses, transactionID{lock.StartTS, string(lock.PrimaryKey), s.epochs.fenceTS.Load()}
-	query.rollbackIfAbsent = lock.GetRemainingTTL() < 0
+	query.rollbackIfAbsent = lock.GetRemainingTTL() < 0 && (!query.mayDeferExpiry || !lock.IsLeaderTimed || lock.GetAge() >= minAbsentPrimaryAge)
 	table.mutex.Lock()
 	outcome, shared := table.outcomes[id], table.pending[id]
 	lookup := &statusLookup{query: query, done: make(chan struct{})}

@@ -91,8 +91,12 @@ func (s *store) fetchCommitTS(lock *mvcc.Lock) (kv.Timestamp, error) {
 	return s.fetchCommitTimestamps(lock, 1)
 }
 
-// fetchCommitTimestamps returns the first of count consecutive timestamps, of which none is below the MinCommitTS of lock.
+// fetchCommitTimestamps returns the first of count consecutive timestamps, of which none is below the MinCommitTS of lock. The
+// caller holds latches, so it fails at once during an outage of the oracle. Each commit in their queues would otherwise add a timeout.
 func (s *store) fetchCommitTimestamps(lock *mvcc.Lock, count int) (kv.Timestamp, error) {
+	if s.isOracleUnavailable.Load() {
+		return 0, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d cannot fetch a timestamp: its last request to the oracle failed", s.nodeID)
+	}
 	commitTS, err := s.fetchTimestamps(count)
 	if err != nil {
 		return 0, err

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -71,12 +70,9 @@ func TestReaderAbortsFewCommitsOfAWriterWithASlowLink(t *testing.T) {
 	if abortCount := countAbortsOverASlowLink(t, commitCount, false); abortCount > 0 {
 		t.Fatalf("abort_count=%d without a reader: expected 0", abortCount)
 	}
-	knownbug.ExpectFailure(t, "the lock TTL does not adapt to aborted commits", func() error {
-		if abortCount := countAbortsOverASlowLink(t, commitCount, true); abortCount > maxAbortCount {
-			return fmt.Errorf("abort_count=%d of commit_count=%d: expected at most %d", abortCount, commitCount, maxAbortCount)
-		}
-		return nil
-	})
+	if abortCount := countAbortsOverASlowLink(t, commitCount, true); abortCount > maxAbortCount {
+		t.Fatalf("abort_count=%d of commit_count=%d: expected at most %d", abortCount, commitCount, maxAbortCount)
+	}
 }
 
 // measureReadsBesideCommitsWithoutMeta commits 16 transactions after meta has lost its majority. It returns the time in which an open
@@ -129,10 +125,7 @@ func TestReadsWithoutMetaDoNotWaitForEachQueuedCommit(t *testing.T) {
 	if readDuration := measureReadsBesideCommitsWithoutMeta(t, false); readDuration > maxReadDuration {
 		t.Fatalf("read_duration=%v with distinct primary keys: expected at most %v", readDuration, maxReadDuration)
 	}
-	knownbug.ExpectFailure(t, "each queued commit holds its latch for one timeout of the oracle", func() error {
-		if readDuration := measureReadsBesideCommitsWithoutMeta(t, true); readDuration > maxReadDuration {
-			return fmt.Errorf("read_duration=%v with one primary key: expected at most %v", readDuration, maxReadDuration)
-		}
-		return nil
-	})
+	if readDuration := measureReadsBesideCommitsWithoutMeta(t, true); readDuration > maxReadDuration {
+		t.Fatalf("read_duration=%v with one primary key: expected at most %v", readDuration, maxReadDuration)
+	}
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -40,11 +41,13 @@ func TestHotKeyRecoversWhileCallersResolveTheirBatches(t *testing.T) {
 					callers.Go(func() error {
 						_, err := f.client.ExecuteBatch(f.newDeadline(timeout), addToBothRanges...)
 						isCommitted := err == nil
+						if err != nil && isAfterRecovery {
+							lateTimeoutCount.Add(1)
+						}
 						if unknown, isUnknown := errors.AsType[*client.CommitUnknownError](err); isUnknown {
-							if isAfterRecovery {
-								lateTimeoutCount.Add(1)
-							}
 							_, isCommitted, err = f.client.ResolveCommit(f.ctx, unknown.Token)
+						} else if errors.Is(err, context.DeadlineExceeded) { // The home has rejected the batch before its deadline.
+							err = nil
 						}
 						if isCommitted {
 							commitCount.Add(1)

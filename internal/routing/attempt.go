@@ -82,7 +82,8 @@ func (r *Router) StartRoute(
 	r.StartTracedRoute(context.Background(), route, method, request, response, done)
 }
 
-// StartTracedRoute is StartRoute for an attempt that is a stage of the call under ctx. The end of ctx does not affect it.
+// StartTracedRoute is StartRoute for an attempt that is a stage of the call under ctx. The store drops it after the deadline of ctx,
+// whose end has no other effect.
 func (r *Router) StartTracedRoute(
 	ctx context.Context, route *Route, method transport.Method, request, response transport.Message, done func(error),
 ) {
@@ -104,7 +105,7 @@ func (r *Router) StartTracedRoute(
 		complete(err)
 		return
 	}
-	peer.StartCall(method, request, response, timeout, complete)
+	peer.StartCallWithDeadline(ctx, method, request, response, timeout, complete)
 }
 
 // recordResult updates the cache from the result of an attempt on target, and returns the error for the caller.

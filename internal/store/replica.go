@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -140,7 +141,7 @@ func (s *store) awaitLeader(ctx context.Context, view *rangeView) (*rangeView, e
 		case <-view.resumed:
 			view = view.view.Load()
 		case <-ctx.Done():
-			return nil, s.newInterruptedError()
+			return nil, s.convertContextError(ctx)
 		}
 	}
 	if !view.leadership.IsServing {
@@ -182,6 +183,15 @@ func (s *store) newRangeMismatchError(hints ...*rangeView) error {
 // newInterruptedError reports a request that was abandoned, without effect, because its context ended.
 func (s *store) newInterruptedError() error {
 	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "request on node_id=%d was interrupted by a timeout or a shutdown", s.nodeID)
+}
+
+// convertContextError is newInterruptedError for a wait that a healthy range can cause. The deadline of one request must then not
+// make its client take the route for failed.
+func (s *store) convertContextError(ctx context.Context) error {
+	if errors.Is(context.Cause(ctx), transport.ErrRequestExpired) {
+		return transport.ErrRequestExpired
+	}
+	return s.newInterruptedError()
 }
 
 // convertRaftError gives an error of package multiraft its code.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -28,6 +30,7 @@ import (
 //  5. Rounds wait for a busy key as a group at its home does, with the priority of their oldest first attempt. One reservation serves
 //     all calls that have arrived before it was granted, so the throughput does not depend on the duration of other writers' turns.
 //  6. Only a writer that waits for a lock of a waiting call rolls that call back. Readers and sweeps treat it as alive.
+//  7. A call whose deadline passes before its evaluation is rejected. One that is in a proposed command waits for its result.
 const (
 	maxRoundCallCount  = 2048
 	maxRoundSize       = 1 << 20               // Of the keys and values of the operations.
@@ -97,6 +100,18 @@ func (t *commitQueueTable) joinQueue(c *operationsCall) (isLeader, isQueued bool
 	return !isRunning, isQueued
 }
 
+// leaveQueue removes c from its queue, and returns false if a round has already taken it or passed the turn to it.
+func (t *commitQueueTable) leaveQueue(c *operationsCall) bool {
+	shard := &t.shards[c.queuedHash%queueShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	index := slices.Index(shard.queues[c.queuedHash], c)
+	if index >= 0 {
+		shard.queues[c.queuedHash] = slices.Delete(shard.queues[c.queuedHash], index, index+1)
+	}
+	return index >= 0
+}
+
 // takeCalls moves the first waiting calls with the queued key of calls[0] to calls, up to maxRoundCallCount and maxRoundSize.
 // The caller has the turn: takeCalls would otherwise create an entry of queues that no round removes.
 func (t *commitQueueTable) takeCalls(calls []*operationsCall) (_ []*operationsCall, remainingCount int) {
@@ -155,7 +170,8 @@ type proposedRound struct {
 }
 
 // commitInQueue commits c, which has a queued key, in a round. Its wait is that of earlier rounds, each of which is bounded.
-func (c *operationsCall) commitInQueue() error {
+func (c *operationsCall) commitInQueue(ctx context.Context) error {
+	c.expired = ctx.Done()
 	isLeader, isQueued := c.commitQueues.joinQueue(c)
 	if !isLeader {
 		if c.ranks.RecordContention(c.queuedHash); !isQueued {
@@ -164,7 +180,7 @@ func (c *operationsCall) commitInQueue() error {
 		c.commitQueues.setWaiting(c.request.StartTs, true)
 		defer c.commitQueues.setWaiting(c.request.StartTs, false)
 		c.load.AddExemptRequests(1) // The wait for a hot key is no sign of overload.
-		isLeader = <-c.leaderSignal
+		isLeader = c.waitForRound()
 		if c.load.AddExemptRequests(-1); !isLeader {
 			return c.roundError
 		}
@@ -185,6 +201,29 @@ func (c *operationsCall) commitInQueue() error {
 	return c.roundError
 }
 
+// waitForRound returns true if c must run the next round, and otherwise sets c.roundError.
+func (c *operationsCall) waitForRound() (isLeader bool) {
+	select {
+	case isLeader = <-c.leaderSignal:
+		return isLeader
+	case <-c.expired:
+	}
+	if c.commitQueues.leaveQueue(c) {
+		c.roundError = transport.ErrRequestExpired
+		return false
+	}
+	return <-c.leaderSignal
+}
+
+func (c *operationsCall) isExpired() bool {
+	select {
+	case <-c.expired:
+		return true
+	default:
+		return false
+	}
+}
+
 // finishTurn starts the next round unless it has done so before. That round inherits the reservation if backlogCount is positive.
 func (r *commitRound) finishTurn() {
 	owner, hasTurn := r.owner, r.hasTurn
@@ -196,9 +235,11 @@ func (r *commitRound) finishTurn() {
 	if !hasTurn {
 		return
 	}
-	if leader := r.commitQueues.finishRound(r.hash); leader != nil { // The queue has at least backlogCount calls.
+	if leader := r.commitQueues.finishRound(r.hash); leader != nil {
 		leader.round.owner, leader.round.backlogCount = owner, r.backlogCount-1
 		leader.leaderSignal <- true
+	} else { // The calls of the backlog may have expired.
+		r.releaseReservations([][]byte{r.key}, owner)
 	}
 }
 
@@ -230,7 +271,7 @@ func (r *commitRound) executeCalls() error {
 		}
 		var guard *latchGuard
 		start := r.pool.Events.ReadClock()
-		guard, r.previous = view.latches.acquireRoundLatches(keys, r.key, view)
+		guard, r.previous = view.latches.acquireRoundLatches(nil, keys, r.key, view)
 		err = view.executeGuarded(start, guard, r.evaluateCalls, func() { r.shareLatch(view, guard) })
 		if err != errViewChanged { //nolint:errorlint // Never wrapped.
 			return err
@@ -283,6 +324,10 @@ func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) erro
 		usedKeys = make(map[string]bool, 2*len(r.calls))
 	}
 	for _, c := range r.calls {
+		if c.isExpired() {
+			c.roundError = transport.ErrRequestExpired
+			continue
+		}
 		startOffset := len(effects.Data)
 		if c.roundError = errKeyContended; usedKeys == nil || c.claimKeys(usedKeys) {
 			c.queuedValue = value
@@ -329,6 +374,7 @@ func (r *commitRound) finishCalls(err error) {
 	rank, commitCount := r.ranks.GetRank(r.hash), 0
 	for index, c := range r.calls {
 		switch {
+		case c.roundError == transport.ErrRequestExpired: //nolint:errorlint // Never wrapped.
 		case err != nil: // A rejected call is in no command, but an unknown outcome is a safe result for it too.
 			c.roundError = err
 		case c.roundError == nil && c.response.FailedOperation == nil:

@@ -55,16 +55,17 @@ func (g *latchGuard) watchRelease() chan struct{} {
 	return g.released
 }
 
-// acquireLatches returns once no earlier request holds any of keys. A holder waits only for one Raft proposal and one
-// oracle call, both bounded, so the wait needs no cancellation.
-func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
-	guard, _ := t.acquireRoundLatches(keys, nil, nil)
+// acquireLatches returns once no earlier request holds any of keys, or returns nil once expired, which may be nil, is closed.
+func (t *latchTable) acquireLatches(expired <-chan struct{}, keys [][]byte) *latchGuard {
+	guard, _ := t.acquireRoundLatches(expired, keys, nil, nil)
 	return guard
 }
 
 // acquireRoundLatches is acquireLatches for a round. If the newest holder of queuedKey is a round of that key that was proposed in view, it
 // shares that latch instead of waiting for it, and returns that round. Any other request for the key thus ends the sharing.
-func (t *latchTable) acquireRoundLatches(keys [][]byte, queuedKey []byte, view *rangeView) (guard *latchGuard, previous *proposedRound) {
+func (t *latchTable) acquireRoundLatches(expired <-chan struct{}, keys [][]byte, queuedKey []byte, view *rangeView) (
+	guard *latchGuard, previous *proposedRound,
+) {
 	guard = newLatchGuard(keys)
 	var predecessors []chan struct{}
 	t.lockTable()
@@ -80,10 +81,23 @@ func (t *latchTable) acquireRoundLatches(keys [][]byte, queuedKey []byte, view *
 		t.newest[hash] = guard
 	}
 	t.mutex.Unlock()
+	for index, released := range predecessors {
+		select {
+		case <-released:
+		case <-expired:
+			go t.abandonLatches(guard, predecessors[index:])
+			return nil, nil
+		}
+	}
+	return guard, previous
+}
+
+// abandonLatches releases guard after its predecessors, because its successors wait only for guard. It ends with the last of them.
+func (t *latchTable) abandonLatches(guard *latchGuard, predecessors []chan struct{}) {
 	for _, released := range predecessors {
 		<-released
 	}
-	return guard, previous
+	t.releaseLatches(guard)
 }
 
 // tryAcquireLatches is acquireLatches without the wait. It returns nil if any of keys is latched.

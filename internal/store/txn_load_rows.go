@@ -28,7 +28,7 @@ import (
 // concurrent loads cannot starve its other requests.
 const minServingTime = 2 * time.Millisecond
 
-// maxLoadQueueTime bounds the wait for the other loads of a range. A request does not show whether its caller has left, so an unbounded
+// maxLoadQueueTime bounds the wait for the other loads of a range. A caller may have a long deadline, or have been cancelled, so an unbounded
 // queue would go on loading abandoned rows long after an overload.
 const maxLoadQueueTime = 3 * time.Second
 
@@ -74,7 +74,7 @@ func (r *replica) loadNextPart(ctx context.Context, load *rowLoad) error {
 	queueContext, cancel := context.WithTimeout(ctx, maxLoadQueueTime)
 	defer cancel()
 	if err := r.loadMutex.LockWithContext(queueContext); ctx.Err() != nil && err != nil {
-		return s.newInterruptedError()
+		return s.convertContextError(ctx)
 	} else if err != nil {
 		return kv.NewError(pb.Code_CODE_OVERLOADED, "the load has waited %s for the other loads of its range: use one caller for each range", maxLoadQueueTime)
 	}
@@ -87,12 +87,13 @@ func (r *replica) loadNextPart(ctx context.Context, load *rowLoad) error {
 		return err
 	}
 	if retry.Sleep(ctx, minServingTime+s.GetExpectedLockTime()-time.Since(view.resumeTime)) != nil {
-		return s.newInterruptedError()
+		return s.convertContextError(ctx)
 	}
 	if _, err := s.fetchTimestamp(); err != nil { // Without the oracle, a suspension would only block reads.
 		return err
 	}
-	return r.suspendRequests(ctx, load.lastKey, func(view *rangeView) error { return view.ingestRows(load) })
+	// In an overload the first waiter is always near its deadline. If it could still expire, every turn would end without a load.
+	return r.suspendRequests(s.ctx, load.lastKey, func(view *rangeView) error { return view.ingestRows(load) })
 }
 
 // listLockedKeys returns keys that the transaction of l.lock has locked in the range, so that they settle together.

@@ -115,7 +115,7 @@ func (v *rangeView) settleLocksForRead(
 	first := locks[0]
 	if !v.waitForReadLock(ctx, first, commitsLater, options) {
 		if ctx.Err() != nil {
-			return v.store.newInterruptedError()
+			return v.store.convertContextError(ctx)
 		}
 		if err := v.settleOverdueLocks(locks, options); err != nil {
 			return err

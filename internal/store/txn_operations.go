@@ -37,7 +37,8 @@ type operationsCall struct {
 	queuedIndex  int // In keys, or -1. The remaining fields of this block are valid only with a queued key.
 	queuedHash   reservation.KeyHash
 	queuedValue  queuedValue
-	leaderSignal chan bool // Ends the wait in the queue: with true to run the next round, and with false once roundError is set.
+	expired      <-chan struct{} // Closed once the call must join no command.
+	leaderSignal chan bool       // Ends the wait in the queue: with true to run the next round, and with false once roundError is set.
 	roundError   error
 	round        commitRound // If the call runs one.
 	callArray    [1]*operationsCall
@@ -115,11 +116,11 @@ func (s *store) executeOperations(
 		return errKeyContended
 	}
 	if c.queuedIndex >= 0 {
-		err = c.commitInQueue()
+		err = c.commitInQueue(ctx)
 	} else {
 		err = c.executeAlone(ctx)
 	}
-	if err != nil && kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
+	if err != nil && kv.HasCode(err, pb.Code_CODE_OVERLOADED) && !kv.ConvertError(err).IsQueueFull {
 		return kv.NewQueueFullError("%v", err) // Only this range is affected, so the client must not throttle its other calls.
 	}
 	return err
@@ -134,7 +135,7 @@ func (c *operationsCall) executeAlone(ctx context.Context) error {
 	for {
 		view, err := c.findLeader(ctx, c.keys...)
 		if err == nil {
-			err = view.executeLatched(c.keys, c.evaluateOperations)
+			err = view.executeLatched(ctx, c.keys, c.evaluateOperations)
 		}
 		if c.rows.releaseLatches(); err != errViewChanged { //nolint:errorlint // Never wrapped.
 			return err

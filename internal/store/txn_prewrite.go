@@ -48,7 +48,7 @@ func (s *store) prewriteKeys(ctx context.Context, request *pb.PrewriteRequest, r
 		var lock *mvcc.Lock
 		var lockView *rangeView
 		var reserved foreignReservation
-		err := s.executeWrite(ctx, keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
+		err := s.executeExpiringWrite(ctx, ctx, keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
 			reserved = foreignReservation{}
 			if err := s.admitPrewrite(view, request, size); err != nil || request.IsDryRun {
 				return err

@@ -8,6 +8,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -28,8 +29,14 @@ func releaseEffects(effects *mvcc.Effects) {
 // evaluator computes the effects of a request while its keys are latched. It may run again after a split.
 type evaluator func(view *rangeView, effects *mvcc.Effects) error
 
-// executeWrite evaluates a request on the local leader of keys and replicates its effects.
+// executeWrite evaluates a request on the local leader of keys and replicates its effects. It is for a step that finishes a
+// transaction, which is useful even if ctx ends while it waits for its latches.
 func (s *store) executeWrite(ctx context.Context, keys [][]byte, evaluate evaluator) error {
+	return s.executeExpiringWrite(ctx, context.Background(), keys, evaluate)
+}
+
+// executeExpiringWrite is executeWrite for a request that is not evaluated once deadline has ended.
+func (s *store) executeExpiringWrite(ctx, deadline context.Context, keys [][]byte, evaluate evaluator) error {
 	if err := validateKeys(keys); err != nil {
 		return err
 	}
@@ -38,15 +45,21 @@ func (s *store) executeWrite(ctx context.Context, keys [][]byte, evaluate evalua
 		if err != nil {
 			return err
 		}
-		if err := view.executeLatched(keys, evaluate); err != errViewChanged { //nolint:errorlint // Never wrapped.
+		if err := view.executeLatched(deadline, keys, evaluate); err != errViewChanged { //nolint:errorlint // Never wrapped.
 			return err
 		}
 	}
 }
 
-func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
+// executeLatched rejects the request if ctx ends before its evaluation. After that, the request keeps its latches until its command
+// has been applied or has failed.
+func (v *rangeView) executeLatched(ctx context.Context, keys [][]byte, evaluate evaluator) error {
 	start := v.store.pool.Events.ReadClock()
-	return v.executeGuarded(start, v.latches.acquireLatches(keys), evaluate, nil)
+	guard := v.latches.acquireLatches(ctx.Done(), keys)
+	if guard == nil {
+		return transport.ErrRequestExpired
+	}
+	return v.executeGuarded(start, guard, evaluate, nil)
 }
 
 // executeGuarded runs a request that has waited for guard since start, and releases guard. It calls onProposed, if not nil, once the

@@ -22,7 +22,7 @@ func TestLatchesExcludeInArrivalOrderWithoutDeadlock(t *testing.T) {
 		for requestIndex := range 200 {
 			keys := [][]byte{{byte(rand.IntN(keyCount))}, {byte(rand.IntN(keyCount))}, {byte(rand.IntN(keyCount))}}
 			group.Go(func() {
-				defer table.releaseLatches(table.acquireLatches(keys))
+				defer table.releaseLatches(table.acquireLatches(nil, keys))
 				for range 2 {
 					time.Sleep(rand.N(time.Millisecond) + 1)
 					for _, key := range keys {

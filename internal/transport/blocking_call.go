@@ -88,6 +88,7 @@ func (p *Peer) callRemote(ctx context.Context, method Method, request, response 
 	call := p.pool.blockingCalls.acquireCall()
 	defer p.pool.blockingCalls.releaseCall(call)
 	call.method, call.timeout, call.request, call.size = method, timeout, request, size
+	call.remainingTime = computeRemainingTime(ctx, method, timeout)
 	delaysSelect := (method == MethodGet || method == MethodScan) && timeout > 0 && p.isBusy.Load() && retry.CanDelayCancellation(ctx)
 	call.needsWakeup = delaysSelect
 	if p.unqueuedCalls.pushCall(call) {

@@ -7,8 +7,11 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// slotBits is the number of low bits of a call id that hold the slot index. The other bits hold a sequence number.
-const slotBits = 17
+const (
+	// slotBits is the number of low bits of a call id that hold the slot index. The slot's use count and the remaining time follow.
+	slotBits       = 17
+	slotAndUseMask = 1<<remainingTimeShift - 1
+)
 
 // callResult is the undecoded reply to a call, or the error that ended the wait for it.
 type callResult struct {
@@ -48,6 +51,7 @@ type pendingCall struct {
 	done        func(error)
 
 	receiveResult func(callResult)
+	remainingTime time.Duration // See computeRemainingTime.
 
 	// See Peer.checkTimeoutLocked.
 	pingID      uint64 // The ping whose pong the call awaits, or 0.
@@ -75,24 +79,25 @@ func (c *pendingCall) deliverResult(result callResult) {
 
 // callTable maps call ids to pending calls without hashing or allocation.
 type callTable struct {
-	slots       []pendingCall
-	freeIndexes []uint32
-	sequence    uint64
+	slots        []pendingCall
+	freeIDs      []uint64 // The next id of each free slot.
+	retiredCount int      // Of the slots whose use count is exhausted.
 }
 
-func (t *callTable) getCount() int { return len(t.slots) - len(t.freeIndexes) }
+func (t *callTable) getCount() int { return len(t.slots) - len(t.freeIDs) - t.retiredCount }
 
-// addCall stores call and returns its id. It requires getCount() < maxPendingCalls.
+func (t *callTable) isFull() bool { return len(t.freeIDs) == 0 && len(t.slots) == maxPendingCalls }
+
+// addCall stores call and returns its id. It requires !isFull().
 func (t *callTable) addCall(call *pendingCall) uint64 {
-	index := len(t.slots)
-	if last := len(t.freeIndexes) - 1; last >= 0 {
-		index, t.freeIndexes = int(t.freeIndexes[last]), t.freeIndexes[:last]
+	id := 1<<slotBits | uint64(len(t.slots))
+	if last := len(t.freeIDs) - 1; last >= 0 {
+		id, t.freeIDs = t.freeIDs[last], t.freeIDs[:last]
 	} else {
 		t.slots = append(t.slots, pendingCall{})
 	}
-	t.sequence++
-	call.id = t.sequence<<slotBits | uint64(index)
-	t.slots[index] = *call
+	call.id = id | encodeRemainingTime(call.remainingTime)
+	t.slots[id%maxPendingCalls] = *call
 	return call.id
 }
 
@@ -102,7 +107,11 @@ func (t *callTable) removeCall(id uint64) (call pendingCall, isFound bool) {
 		return call, false
 	}
 	call, t.slots[index] = t.slots[index], pendingCall{}
-	t.freeIndexes = append(t.freeIndexes, index)
+	if nextID := id&slotAndUseMask + 1<<slotBits; nextID <= slotAndUseMask {
+		t.freeIDs = append(t.freeIDs, nextID)
+	} else {
+		t.retiredCount++
+	}
 	return call, true
 }
 

@@ -121,6 +121,7 @@ func (p *Peer) forwardCall(request *forwardRequest, responder Responder) {
 			responder.Reply(&response, result.decodeInto(&response))
 		},
 	}
+	call.remainingTime = computeRemainingTime(context.Background(), request.method, request.timeout)
 	err := p.checkSilence()
 	if err == nil {
 		err = p.sendFrame(request.method, request.request, &call)
@@ -153,7 +154,7 @@ func (p *Peer) probeProxy(proxyAddress string) {
 		return
 	}
 	request := p.newForwardRequest(MethodPing, &pb.Empty{}, proxyProbeTimeout)
-	proxy.startDirectCall(MethodForward, request, nil, proxyProbeTimeout, func(err error) {
+	proxy.startDirectCall(context.Background(), MethodForward, request, nil, proxyProbeTimeout, func(err error) {
 		defer p.probedProxies.Delete(proxy)
 		p.mutex.Lock()
 		failure := p.failure.Load()

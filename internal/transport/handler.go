@@ -18,7 +18,7 @@ type MessagePointer[T any] interface {
 // Handler serves one method. A request from the local Pool is the caller's own object, so a handler must not modify a
 // request or use it after the reply.
 type Handler[Request, Response any] struct {
-	// Serve runs on a pooled goroutine and may block. ctx ends when the connection closes.
+	// Serve runs on a pooled goroutine and may block. ctx ends when the connection closes, and at the request's deadline.
 	Serve func(ctx context.Context, request *Request, response *Response) error
 	// ServeWithMemory replaces Serve for a method whose replies may be large.
 	ServeWithMemory func(ctx context.Context, request *Request, response *Response, memory *ReplyMemory) error
@@ -75,9 +75,14 @@ func Handle[Request, Response any, RequestPointer MessagePointer[Request], Respo
 		memory := &ReplyMemory{server: server, connection: c}
 		return memory, handler.ServeWithMemory(ctx, request, response, memory)
 	}
-	serveJob := func(request Message, responder Responder) {
+	serveJob := func(ctx context.Context, request Message, responder Responder) {
+		if isExpirable(method) && ctx.Err() != nil {
+			responder.Reply(nil, ErrRequestExpired)
+			requests.releaseMessage(request.(RequestPointer))
+			return
+		}
 		response := responses.acquireMessage()
-		memory, err := serve(responder.GetContext(), responder.connection, request.(RequestPointer), response)
+		memory, err := serve(ctx, responder.connection, request.(RequestPointer), response)
 		responder.Reply(ResponsePointer(response), err)
 		responses.releaseMessage(response)
 		requests.releaseMessage(request.(RequestPointer))
@@ -94,7 +99,7 @@ func Handle[Request, Response any, RequestPointer MessagePointer[Request], Respo
 			case !hasServe:
 				err = newNoHandlerError(method)
 			default:
-				err = server.workers.submitJob(job{serveJob, request, len(payload), responder})
+				err = server.workers.submitJob(job{serveJob, responder.getRequestContext(), request, len(payload), responder})
 			}
 			if err != nil {
 				responder.Reply(nil, err)

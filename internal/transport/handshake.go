@@ -23,11 +23,12 @@ const (
 	Magic     = "PRKV"
 	HelloSize = 16
 
-	WireVersion     = 3
-	flagRequiresTLS = 1 // Sent in plaintext by a TLS server to a plaintext caller.
-	flagIsNode      = 2 // Sent by a store or a meta member.
-	flagIsFull      = 4 // Sent by a server that has no connection left for the caller.
-	tlsRecordPrefix = "\x16\x03"
+	WireVersion        = 3
+	flagRequiresTLS    = 1 // Sent in plaintext by a TLS server to a plaintext caller.
+	flagIsNode         = 2 // Sent by a store or a meta member.
+	flagIsFull         = 4 // Sent by a server that has no connection left for the caller.
+	flagSendsDeadlines = 8 // Sent by a caller whose request ids hold their remaining time.
+	tlsRecordPrefix    = "\x16\x03"
 )
 
 func writeHello(connection net.Conn, flags uint16, clusterID uint64) error {
@@ -117,9 +118,9 @@ func runClientHandshake(
 			return nil, explainTLSError(err)
 		}
 	}
-	var flags uint16
+	flags := uint16(flagSendsDeadlines)
 	if isNode {
-		flags = flagIsNode | epochs.caller.encodeFlags()
+		flags |= flagIsNode | epochs.caller.encodeFlags()
 	}
 	if err := writeHello(stream, flags, clusterID); err != nil {
 		return nil, err
@@ -168,7 +169,9 @@ func (c *serverConnection) runHandshake(accepted net.Conn, config *tls.Config) e
 	}
 	localClusterID := c.server.clusterID.Load()
 	c.clusterID, err = checkHello(hello, localClusterID)
-	isNode := c.role == security.RoleNode && binary.LittleEndian.Uint16(hello[6:])&flagIsNode != 0
+	callerFlags := binary.LittleEndian.Uint16(hello[6:])
+	c.hasDeadlines = callerFlags&flagSendsDeadlines != 0
+	isNode := c.role == security.RoleNode && callerFlags&flagIsNode != 0
 	if isNode {
 		c.callerEpoch = new(decodeEpoch(hello))
 	}

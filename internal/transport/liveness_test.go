@@ -161,7 +161,8 @@ func TestTimeoutExcludesTheQueuesOfASlowLink(t *testing.T) {
 				calls.Go(func() error { return callEcho(t, f.peer, strings.Repeat("a", 1<<20), timeout) })
 			}
 			synctest.Wait()
-			if err := f.peer.Call(t.Context(), methodBlock, &rawMessage{}, nil, timeout); !errors.Is(err, transport.ErrTimeout) {
+			transport.Handle(f.server, transport.MethodRollback, rawHandler{Serve: serveUntilCanceled}) // It has no deadline.
+			if err := f.peer.Call(t.Context(), transport.MethodRollback, &rawMessage{}, nil, timeout); !errors.Is(err, transport.ErrTimeout) {
 				t.Errorf("err=%v: expected ErrTimeout for the call without a reply", err)
 			}
 			requireElapsed(t, start, 16*time.Second, 16*time.Second+timeout)

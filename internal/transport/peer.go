@@ -87,16 +87,21 @@ func (p *Peer) IsLocal() bool {
 
 // StartCall is Call without the wait. It invokes done exactly once, possibly before it returns; done must not block.
 func (p *Peer) StartCall(method Method, request, response Message, timeout time.Duration, done func(error)) {
+	p.StartCallWithDeadline(context.Background(), method, request, response, timeout, done)
+}
+
+// StartCallWithDeadline is StartCall for a request that is useless after the deadline of ctx. The end of ctx does not end the call.
+func (p *Peer) StartCallWithDeadline(ctx context.Context, method Method, request, response Message, timeout time.Duration, done func(error)) {
 	if proxy := p.selectProxy(); proxy != nil {
-		proxy.startDirectCall(MethodForward, p.newForwardRequest(method, request, timeout), response, timeout,
+		proxy.startDirectCall(ctx, MethodForward, p.newForwardRequest(method, request, timeout), response, timeout,
 			func(err error) { done(p.recordProxyResult(proxy, err)) })
 		return
 	}
-	p.startDirectCall(method, request, response, timeout, done)
+	p.startDirectCall(ctx, method, request, response, timeout, done)
 }
 
-func (p *Peer) startDirectCall(method Method, request, response Message, timeout time.Duration, done func(error)) {
-	call := pendingCall{method: method, timeout: timeout, response: response, done: done}
+func (p *Peer) startDirectCall(ctx context.Context, method Method, request, response Message, timeout time.Duration, done func(error)) {
+	call := pendingCall{method: method, timeout: timeout, response: response, done: done, remainingTime: computeRemainingTime(ctx, method, timeout)}
 	if err := p.sendFrame(method, request, &call); err != nil {
 		done(err)
 	}
@@ -167,7 +172,7 @@ func (p *Peer) checkCapacityLocked() error {
 	switch {
 	case p.isClosed:
 		return p.newError(pb.Code_CODE_NOT_SENT, "connection pool is closed")
-	case p.calls.getCount() >= maxPendingCalls:
+	case p.calls.isFull():
 		return p.newError(pb.Code_CODE_NOT_SENT, "too many pending calls: the limit is %d", maxPendingCalls)
 	}
 	return nil

@@ -35,6 +35,8 @@ type serverConnection struct {
 	lastReadTime    time.Time
 	requestCount    int  // Of a caller that is no node.
 	hasPartialFrame bool // A pause is then a slow link, and no reply will prove liveness.
+	hasDeadlines    bool // The caller's hello has flagSendsDeadlines.
+	deadlines       deadlineContexts
 
 	mutex sync.Mutex
 	queue *sendQueue
@@ -152,6 +154,15 @@ func (c *serverConnection) handleFrame(header FrameHeader, payload []byte) error
 		return fmt.Errorf("malformed frame: the caller sent kind %d", header.Kind)
 	}
 	return nil
+}
+
+// getRequestContext returns the context for the blocking handler of the request that the reader has just received.
+func (r Responder) getRequestContext() context.Context {
+	c := r.connection
+	if !c.hasDeadlines || !isExpirable(r.method) {
+		return c.ctx
+	}
+	return c.deadlines.getContext(c.ctx, r.id, c.lastReadTime)
 }
 
 // Responder answers one request. It is a small value that may be copied.

@@ -37,7 +37,7 @@ const (
 	maxBatchCount     = 16384
 	maxHomeBatchCount = 2 * maxGroupBatchCount
 	// retryTimeout is the age at which a batch starts no further attempt and joins no group. Its client then retries
-	// with a new id.
+	// with a new id. The deadline of its request can be earlier.
 	retryTimeout   = time.Second
 	homeShardCount = 256
 )
@@ -135,7 +135,12 @@ func (e *Executor) ExecuteBatch(
 		m.priority = max(request.BatchId, e.Meta.GetHighestTimestamp())
 	}
 
-	for m.deadline = time.Now().Add(retryTimeout); ; {
+	m.arrivalTime = time.Now()
+	m.deadline = m.arrivalTime.Add(retryTimeout)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && deadline.Before(m.deadline) {
+		m.deadline = deadline
+	}
+	for {
 		if err := e.runAttempt(m); err != nil {
 			return err
 		}

@@ -63,7 +63,7 @@ func (h *home) runGroup(leader *member) {
 	if err != nil {
 		g.failMembers(g.recordRowConflict(err))
 	}
-	h.recentLatency.Store(max(int64(retryTimeout-time.Until(leader.deadline)), h.recentLatency.Load()*7/8))
+	h.recentLatency.Store(max(int64(time.Since(leader.arrivalTime)), h.recentLatency.Load()*7/8))
 	h.recentCommitDuration.Store(max(int64(time.Since(g.startTime)), h.recentCommitDuration.Load()*7/8))
 	g.finishGroup(err)
 	if err == nil { // A failed commit may still read its transaction.

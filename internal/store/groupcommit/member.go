@@ -34,6 +34,7 @@ type member struct {
 	namedKeyCount int // The first elements of Keys, which the operations name. The others are rows of sequenced inserts.
 	homeKeyIndex  int // In Keys, or -1 for a shared home that no operation uses.
 	priority      kv.Timestamp
+	arrivalTime   time.Time
 	deadline      time.Time
 	signals       chan signal
 

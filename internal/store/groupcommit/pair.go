@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -25,10 +26,11 @@ var errPairBacklog = kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "too many batches 
 
 // pairCall is one batch of a pair. From joinQueue until its signalDone, response belongs to the goroutine that runs a group.
 type pairCall struct {
-	request  *pb.ExecuteBatchRequest
-	response *pb.ExecuteBatchResponse
-	size     int
-	signals  chan signal
+	request   *pb.ExecuteBatchRequest
+	response  *pb.ExecuteBatchResponse
+	size      int
+	signals   chan signal
+	isInGroup bool // It belongs to the mutex of the pairTable.
 }
 
 func (c *pairCall) getQueuedKey() []byte { return c.request.Operations[c.request.HomeIndex].Key }
@@ -72,8 +74,22 @@ func (t *pairTable) listGroup(leader *pairCall) []*pairCall {
 			!bytes.Equal(c.getQueuedKey(), leader.getQueuedKey()) || !bytes.Equal(c.getPartnerKey(), leader.getPartnerKey()) {
 			return slices.Clone(queue[:index])
 		}
+		c.isInGroup = true
 	}
 	return slices.Clone(queue)
+}
+
+// leaveQueue removes c from its queue, and returns false if c runs the next group or has joined one.
+func (t *pairTable) leaveQueue(c *pairCall) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queue := t.queues[string(c.request.SharedHomeKey)]
+	index := slices.Index(queue, c)
+	if index <= 0 || c.isInGroup {
+		return false
+	}
+	t.queues[string(c.request.SharedHomeKey)] = slices.Delete(queue, index, index+1)
+	return true
 }
 
 // finishGroup removes calls, a result of listGroup, wakes them, and starts the next group.
@@ -119,11 +135,26 @@ func (e *Executor) executePair(ctx context.Context, request *pb.ExecuteBatchRequ
 	default:
 		e.Host.AddQueuedBatches(1)
 		defer e.Host.AddQueuedBatches(-1)
-		for <-c.signals == signalLead {
-			e.runPairGroup(c)
-		}
+		return e.waitForPairGroup(ctx, c)
 	}
 	return nil
+}
+
+// waitForPairGroup returns nil once c has its response, and an error if ctx has ended before c joined a group.
+func (e *Executor) waitForPairGroup(ctx context.Context, c *pairCall) error {
+	for expired := ctx.Done(); ; {
+		select {
+		case next := <-c.signals:
+			if next == signalDone {
+				return nil
+			}
+			e.runPairGroup(c)
+		case <-expired:
+			if expired = nil; e.pairs.leaveQueue(c) {
+				return transport.ErrRequestExpired
+			}
+		}
+	}
 }
 
 // runPairGroup commits leader and the calls that have arrived once the partner is reserved.

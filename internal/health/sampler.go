@@ -36,6 +36,7 @@ type sampleWindow struct {
 	block          [blockSampleCount]time.Duration
 	blockTails     [tailBlockCount]time.Duration // The mean of each block minus its 75th percentile, or 0.
 	blockJitters   [tailBlockCount]time.Duration // The mean excess of each block's samples over their median.
+	upperQuartile  time.Duration                 // Of recent.
 	latency        time.Duration
 }
 
@@ -59,7 +60,8 @@ func (s *Sampler) AddSample(sample time.Duration, now time.Time) {
 	}
 	recent, tails := w.recent, w.blockTails
 	slices.Sort(tails[:])
-	w.latency = max(findUpperQuartile(recent[:])+tails[1], time.Microsecond) // All blocks but one have at least tails[1].
+	w.upperQuartile = findUpperQuartile(recent[:])
+	w.latency = max(w.upperQuartile+tails[1], time.Microsecond) // All blocks but one have at least tails[1].
 	if now.Sub(s.floorStartTime) >= floorPeriod {
 		s.previousFloor, s.floor, s.floorStartTime = s.floor, w.latency, now
 	}
@@ -72,6 +74,11 @@ func (s *Sampler) GetLatency(now time.Time) time.Duration {
 		return 0
 	}
 	return s.window.latency
+}
+
+// GetUsualLatency is GetLatency without the share of the rare late samples, to which repeated pauses add hundreds of milliseconds.
+func (s *Sampler) GetUsualLatency(now time.Time) time.Duration {
+	return min(s.window.upperQuartile, s.GetLatency(now))
 }
 
 // GetJitter returns the mean time by which the samples of the last tailBlockCount blocks exceed their median, without the worst

@@ -3,7 +3,7 @@
 // Invariants:
 //  1. A caller joins only a timestamp request that has not been sent, so its timestamp is issued after it asked.
 //  2. Timestamps travel on LaneRequest and every other leader call on LaneBulk, so directory load cannot delay them.
-//  3. The presumed leader changes only after a request to it failed.
+//  3. The presumed leader changes only after a request to it has failed or is overdue.
 //  4. A timestamp that the leader has not confirmed is discarded unless a quorum of the leader's voters, asked after
 //     the batch left the queue, attests that it knows no later term.
 package metaclient
@@ -99,7 +99,7 @@ func Connect(
 	if cluster.LeaderAddress != "" {
 		address = cluster.LeaderAddress
 	}
-	c.leader.Store(c.newMember(address))
+	c.replaceLeader(nil, c.newMember(address))
 	c.goroutines.Go(c.runRefreshLoop)
 	return c, nil
 }

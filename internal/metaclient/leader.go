@@ -17,13 +17,28 @@ func (c *Client) handleFailure(failed *member, err error) error {
 	coded := kv.ConvertError(err)
 	switch {
 	case coded.LeaderAddress != "" && coded.LeaderAddress != failed.address:
-		if next := c.newMember(coded.LeaderAddress); c.leader.CompareAndSwap(failed, next) {
+		if next := c.newMember(coded.LeaderAddress); c.replaceLeader(failed, next) {
 			c.requestCluster(next, c.storeCluster) // The new leader may be a member that this client does not know.
 		}
 	case IsTransient(err), coded.Code == pb.Code_CODE_INTERNAL:
 		c.probeMembers(failed)
 	}
 	return err
+}
+
+// replaceLeader makes next the presumed leader if previous still is, and reports whether it has. previous is nil at the start. The
+// transport's timeout for a member can be seconds long, so the search starts while calls are overdue, and its result ends them.
+func (c *Client) replaceLeader(previous, next *member) bool {
+	if !c.leader.CompareAndSwap(previous, next) {
+		return false
+	}
+	for _, peer := range []*transport.Peer{next.peer, c.pool.GetPeer(next.address, transport.LaneBulk)} {
+		peer.SetSilenceHandler(func() { c.probeMembers(next) })
+	}
+	if previous != nil {
+		c.pool.ReportReplacedServer(previous.address)
+	}
+	return true
 }
 
 // probeMembers asks all other members in parallel, so that a silent one delays nothing. An answer that names the
@@ -46,7 +61,7 @@ func (c *Client) probeMembers(failed *member) {
 		c.probeMember(address, func(cluster *pb.GetClusterResponse) {
 			if cluster.LeaderAddress == failed.address {
 				c.pool.OfferProxy(failed.address, address)
-			} else if cluster.LeaderAddress != "" && c.leader.CompareAndSwap(failed, c.newMember(cluster.LeaderAddress)) {
+			} else if cluster.LeaderAddress != "" && c.replaceLeader(failed, c.newMember(cluster.LeaderAddress)) {
 				c.storeCluster(cluster)
 			}
 		})

@@ -37,7 +37,7 @@ type peerLatency struct {
 // long, as between nodes that are starved of CPU, only some do. Elections and fences would otherwise add to the load that delays them.
 func (l *peerLatency) countsSilentTick() bool {
 	l.mutex.Lock()
-	roundTrip := l.roundTrip.GetLatency(time.Now())
+	roundTrip := l.roundTrip.GetUsualLatency(time.Now()) // An earlier pause of the peer must not delay its replacement.
 	l.mutex.Unlock()
 	if l.uncountedTicks++; l.uncountedTicks <= min(int(roundTrip/silenceStepRoundTrip), maxSilenceStepCount) {
 		return false

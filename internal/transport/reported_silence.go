@@ -47,6 +47,22 @@ func (p *Pool) SetSilentServers(addresses []string) {
 	}
 }
 
+// ReportReplacedServer fails the pending calls to address unless it responds within reportedSilenceSweeps. It does not block.
+func (p *Pool) ReportReplacedServer(address string) {
+	for _, lane := range callLanes {
+		if peer := p.GetPeer(address, lane); !peer.IsLocal() && peer.hasPendingCalls() {
+			failure := &connectionFailure{peer.newError(pb.Code_CODE_NOT_SENT, "meta reports that the server is replaced"), true}
+			peer.suspectServer(failure, reportedSilenceSweeps)
+		}
+	}
+}
+
+func (p *Peer) hasPendingCalls() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.calls.getCount() > 0
+}
+
 // suspectServer sets failure unless the Peer has one, and makes a connected Peer verify it. If sweepCount is positive, the calls that
 // are pending after that many sweeps fail, unless the server has responded.
 func (p *Peer) suspectServer(failure *connectionFailure, sweepCount int) {

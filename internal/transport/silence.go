@@ -4,7 +4,8 @@ import "time"
 
 // A server that is merely starved of CPU responds late. A caller that gave up on it would repeat its requests on a new connection,
 // which costs that server more than the responses, and so keep it starved. A Peer therefore waits longer for a server that has
-// repeatedly responded late. One late response changes nothing, so a pause or a partition does not delay the next failover.
+// repeatedly responded late. Repeated pauses look the same, so no failover may depend on that timeout: a caller that has an alternative
+// learns of the successor from other nodes. See SetSilenceHandler and Pool.SetSilentServers.
 const (
 	// minLateResponse is the silence from which a response counts as late.
 	minLateResponse = maxSilentSweeps * sweepInterval / 2
@@ -23,11 +24,33 @@ type silenceLimit struct {
 	// unansweredTime is the total wait on the connections that the server's machine has accepted since the last response.
 	unansweredTime    time.Duration
 	hasNetworkFailure bool // Since the last response.
+
+	waitingSweeps int    // The successive sweeps that have found a pending call and no response.
+	handleSilence func() // See SetSilenceHandler. It may be nil.
+}
+
+// SetSilenceHandler makes the Peer call handleSilence every 100 ms while its calls have waited for 600 ms without a byte, as during a
+// dial or an extended timeout. handleSilence must not block. It replaces the previous handler.
+func (p *Peer) SetSilenceHandler(handleSilence func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.silence.handleSilence = handleSilence
+}
+
+// recordSweep returns the handler that the sweep must call, or nil.
+func (l *silenceLimit) recordSweep(hasRemoteCalls bool) (handleSilence func()) {
+	if l.waitingSweeps++; !hasRemoteCalls {
+		l.waitingSweeps = 0
+	}
+	if l.waitingSweeps < maxSilentSweeps || l.waitingSweeps%sweepsPerPing != 0 {
+		return nil
+	}
+	return l.handleSilence
 }
 
 // recordResponse takes the time for which the current connection has waited for a response or a handshake.
 func (l *silenceLimit) recordResponse(delay time.Duration) {
-	delay, l.unansweredTime, l.hasNetworkFailure = delay+l.unansweredTime, 0, false
+	delay, l.unansweredTime, l.hasNetworkFailure, l.waitingSweeps = delay+l.unansweredTime, 0, false, 0
 	if delay < minLateResponse {
 		return
 	}

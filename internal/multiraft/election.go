@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,7 +13,7 @@ import (
 const (
 	electionTicks     = 4  // The wait for an election in progress. It doubles with each attempt, up to maxBackoffShift.
 	rankTicks         = 2  // The delay between the campaigns of successive voters.
-	avoidanceTicks    = 10 // The additional delay of a node that is unfit to lead, or slow beside a healthy voter.
+	avoidanceTicks    = 10 // The additional delay of a node that is unfit to lead.
 	electionSyncCount = 4  // The candidate and a voter each wait for a sync in progress and for their own.
 	maxBackoffShift   = 2
 	// From slowElectionAttemptCount on, a candidate waits long enough for votes from disks that take seconds to sync.
@@ -43,23 +42,26 @@ type election struct {
 	lostTime   time.Time
 }
 
-// getRankDelay orders the reachable voters differently for each group, which avoids split votes and spreads leaders.
-func (g *Group) getRankDelay() int {
-	count, delay, ignoredFaults := uint64(len(g.voters.peers)), 0, peerStatus(0)
-	if g.host.isAvoidingLeadership() {
-		ignoredFaults = ^peerUnreachable
-		isHealthy := func(p *peer) bool { return p != nil && p.getStatus() == 0 && p.nodeID != kv.GetNodeID(g.leaderID) }
-		if g.host.isUnfitToLead() || slices.ContainsFunc(g.voters.peers, isHealthy) {
-			delay = avoidanceTicks
-		}
+// getRankDelay orders the reachable voters differently for each group, which avoids split votes and spreads leaders. A node with a
+// verdict of slowness follows the healthy voters, but waits no longer than their turns: it may be the only one that can win.
+func (g *Group) getRankDelay() (delay int) {
+	isAvoiding, isUnfit := g.host.isAvoidingLeadership(), g.host.isUnfitToLead()
+	if isUnfit {
+		delay = avoidanceTicks
 	}
+	count, isEarlier := uint64(len(g.voters.peers)), true
 	for i := range count {
 		p := g.voters.peers[(g.id%count+i)%count]
 		if p == nil {
-			break
+			isEarlier = false
+			continue
 		}
-		isDelayed := p.getStatus()&^ignoredFaults != 0 || ignoredFaults == 0 && p.wasStuckLeader.Load()
-		if !isDelayed && p.nodeID != kv.GetNodeID(g.leaderID) {
+		isHealthy := p.getStatus() == 0 && !p.wasStuckLeader.Load()
+		precedes := isEarlier && isHealthy
+		if isAvoiding {
+			precedes = isEarlier && p.isReachable() || isHealthy && !isUnfit
+		}
+		if precedes && p.nodeID != kv.GetNodeID(g.leaderID) {
 			delay += rankTicks
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	scannedRowsPerCost = 8
 	bytesPerCost       = 4 << 10
 	continuationCost   = 2048 // See recordScanPage.
+	// Bulk reads of keys are load once they have lasted for sustainedIntervalCount intervals. See countsGet.
+	sustainedIntervalCount = 2
 	// splitLoadPerCPU is the load, for each CPU that the store may use, above which a range splits.
 	splitLoadPerCPU = 20_000
 	// A range needs contendedSplitFactor times that load if a quarter of it is on hot keys. Their throughput follows the duration of a
@@ -49,6 +51,8 @@ type loadMeter struct {
 	// cost counts every request of the current interval, because the noise of a sample would move leaders.
 	cost               atomic.Int64
 	continuationCredit atomic.Int64 // The cost of background pages that still counts in this interval.
+	hasBulkGet         atomic.Bool  // In the current interval.
+	bulkIntervalCount  atomic.Int32 // The successive earlier intervals with hasBulkGet, up to sustainedIntervalCount.
 
 	mutex         sync.Mutex
 	sampleCount   int      // In the current interval.
@@ -76,9 +80,32 @@ func getValueCost(values [][]byte) int {
 	return size / bytesPerCost
 }
 
-// recordValues accounts for the values that a read has returned. key stands for the read.
-func (r *replica) recordValues(key []byte, values [][]byte) {
-	r.load.addCost(key, getValueCost(values))
+// countsGet reports whether request is load. Bulk reads are if they keep arriving at normal priority, so that a job that passes
+// through the range moves no leader.
+func (m *loadMeter) countsGet(request *pb.GetRequest) bool {
+	if !request.IsBackground || request.IsLowPriority {
+		return !request.IsBackground
+	}
+	m.hasBulkGet.Store(true)
+	return m.bulkIntervalCount.Load() >= sustainedIntervalCount
+}
+
+// recordGet accounts for the keys of request, and returns its latency sample. A bulk read has none.
+func (r *replica) recordGet(request *pb.GetRequest) requestSample {
+	if r.load.countsGet(request) {
+		r.load.addCost(request.Keys[rand.IntN(len(request.Keys))], len(request.Keys))
+	}
+	if request.IsBackground {
+		return requestSample{}
+	}
+	return r.store.statistics.reads.startSample()
+}
+
+// recordValues accounts for the values that request has returned.
+func (r *replica) recordValues(request *pb.GetRequest, values [][]byte) {
+	if r.load.countsGet(request) {
+		r.load.addCost(request.Keys[rand.IntN(len(request.Keys))], getValueCost(values))
+	}
 }
 
 // recordScanPage accounts for the rows of page. The later pages of a scan are background requests. They count only up
@@ -139,6 +166,9 @@ func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64, ran
 	balancedCount := m.balancedCount + 1
 	m.sampleCount, m.keys, m.medianKey, m.balancedCount = 0, nil, nil, 0
 	m.continuationCredit.Store(0)
+	if m.bulkIntervalCount.Store(min(m.bulkIntervalCount.Load()+1, sustainedIntervalCount)); !m.hasBulkGet.Swap(false) {
+		m.bulkIntervalCount.Store(0)
+	}
 	if m.activeCount = min(m.activeCount+1, smoothedIntervalCount); rate == 0 {
 		m.activeCount = 0
 	}

@@ -96,10 +96,7 @@ func (s *store) serveGet(
 		if err := view.checkRestoreRead(isExempt, request.AcceptsFence); err != nil {
 			return err
 		}
-		var sample requestSample
-		if !request.IsBackground {
-			sample = view.recordRead(request.Keys)
-		}
+		sample := view.recordGet(request)
 		response.Values, response.Found = nil, nil
 		options := mvcc.ReadOptions{ReadTS: request.ReadTs, IsBackground: request.IsBackground, SkipsPush: request.SkipsPush}
 		read := func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
@@ -117,9 +114,7 @@ func (s *store) serveGet(
 		}
 		response.IsUnconfirmed, response.VoterList, err = view.runAttestedRead(ctx, request, memory, options, read)
 		if err != errViewChanged { //nolint:errorlint // Never wrapped.
-			if !request.IsBackground {
-				view.recordValues(request.Keys[0], response.Values)
-			}
+			view.recordValues(request, response.Values)
 			sample.finishSample()
 			return err
 		}

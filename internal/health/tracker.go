@@ -29,10 +29,10 @@ const (
 	// Two excesses are similar unless one exceeds similarityFactor times the other.
 	similarityFactor = 2
 	// A load that follows the leaders makes their new node an outlier within successionDelay of the verdict.
-	successionDelay = 10 * time.Second
-	// Jitter takes longer to measure. Among more than maxJitterSuccessionCount nodes, some host has nearly always just lost its jitter.
-	jitterSuccessionDelay    = time.Minute
-	maxJitterSuccessionCount = 7
+	// Jitter takes longer to measure. Among more than maxSuccessionNodeCount nodes, an unrelated one has nearly always just recovered.
+	successionDelay        = 10 * time.Second
+	jitterSuccessionDelay  = time.Minute
+	maxSuccessionNodeCount = 7
 	// Jitter makes at most one node in jitterNodeDivisor slow, because the other nodes take its load.
 	jitterNodeDivisor = 5
 )
@@ -145,10 +145,13 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 // or 0. If successor now has a similar excess, the load has followed the leaders, and evicting them again would only
 // rotate it.
 func findLoadExcess(running []*history, successor *history, now time.Time) (excess time.Duration) {
+	if len(running) > maxSuccessionNodeCount {
+		return 0
+	}
 	for _, h := range running {
 		isRecent := now.Sub(h.verdictTime) < successionDelay && !h.isPersistent()
 		if h.outlier.Cause == CauseJitter {
-			isRecent = len(running) <= maxJitterSuccessionCount && now.Sub(h.verdictTime) < jitterSuccessionDelay
+			isRecent = now.Sub(h.verdictTime) < jitterSuccessionDelay
 		}
 		if h != successor && isRecent && h.outlierTime.Before(now) {
 			excess = max(excess, h.peakExcess)

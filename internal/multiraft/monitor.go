@@ -55,7 +55,7 @@ func (h *Host) runMonitor() {
 			m.wasSlow, change.isLocal = isSlow, true
 		}
 		peers := h.listPeers()
-		h.latency.proposalInterval.Store(int64(computeProposalInterval(peers, h.config.Server.GetCommitInterval())))
+		h.latency.proposalInterval.Store(int64(computeProposalInterval(peers, h.config.Server.GetCPUWriteRate())))
 		for _, p := range peers {
 			if p.advanceTick() {
 				change.nodeIDs = append(change.nodeIDs, p.nodeID)

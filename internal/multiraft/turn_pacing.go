@@ -8,7 +8,7 @@ import (
 // Each turn with proposals costs a sync, a frame to each eager follower, their syncs and their responses, however few proposals
 // it has. While messages wait in queues or on the network anyway, a busy loop therefore collects its proposals. Appends and
 // acknowledgements then arrive in batches by themselves, so a commit waits once, and not at each of its three steps.
-// See journal/packet-budget.md.
+// See journal/packet-budget.md and journal/network-waits.md.
 const (
 	// The queueing delay is the part of a round trip beyond floorFactor times its lowest value, which allows for the network's jitter.
 	floorFactor = 3
@@ -20,9 +20,15 @@ const (
 	minSlowRoundTrip    = time.Millisecond
 	maxProposalInterval = 3500 * time.Microsecond
 
+	// While its clients are on a slow network, a node instead proposes once for each writesPerProposalTurn of a CPU's write budget.
+	// An interval below pacedTurnInterval merges too little to be worth a timer.
+	writesPerProposalTurn = 2
+
 	// A loop is busy if it gets minBusyInputCount messages and commands in pacedTurnInterval, on average.
-	pacedTurnInterval = time.Millisecond
-	minBusyInputCount = 4
+	// Its turns are that far apart while its proposals wait for at least minPacingProposalInterval.
+	pacedTurnInterval         = time.Millisecond
+	minPacingProposalInterval = 2 * pacedTurnInterval
+	minBusyInputCount         = 4
 )
 
 // turnPacer spaces the turns of a loop, and those that propose. Only a loop's goroutine uses it.
@@ -76,16 +82,21 @@ func (l *loop) waitForTurn() {
 	if len(p.heldGroups) > 0 {
 		l.scheduleTurn(p.proposalTime.Add(p.proposalInterval))
 	}
-	if p.proposalInterval > 0 {
+	if p.proposalInterval >= minPacingProposalInterval {
 		time.Sleep(pacedTurnInterval - time.Since(l.now))
 	}
 	<-l.wakeup
 }
 
-// computeProposalInterval returns the interval for a busy loop. It takes the lower median over the monitored peers, which one
-// slow peer does not raise. A node that lacks the CPU time for its packets waits for half of commitInterval, which is
-// that of transport.Server.GetCommitInterval.
-func computeProposalInterval(peers []*peer, commitInterval time.Duration) time.Duration {
+// computeProposalInterval returns the interval for a busy loop. cpuWriteRate is that of transport.Server.GetCPUWriteRate. If it is 0,
+// the result is the lower median over the monitored peers, which one slow peer does not raise.
+func computeProposalInterval(peers []*peer, cpuWriteRate float64) time.Duration {
+	if cpuWriteRate > 0 {
+		if interval := time.Duration(writesPerProposalTurn / cpuWriteRate * float64(time.Second)); interval >= pacedTurnInterval {
+			return interval
+		}
+		return 0
+	}
 	var intervals []time.Duration
 	for _, p := range peers {
 		if !p.isMonitored() || !p.isReachable() {
@@ -105,5 +116,5 @@ func computeProposalInterval(peers []*peer, commitInterval time.Duration) time.D
 		return 0
 	}
 	slices.Sort(intervals)
-	return max(intervals[(len(intervals)-1)/2], commitInterval/2)
+	return intervals[(len(intervals)-1)/2]
 }

@@ -105,3 +105,11 @@ func TestHeldProposalNeedsNoFurtherInput(t *testing.T) {
 		}
 	})
 }
+
+func TestProposalIntervalFollowsTheWriteBudgetWhileClientsArePaced(t *testing.T) {
+	for cpuWriteRate, expected := range map[float64]time.Duration{500: 4 * time.Millisecond, 2000: time.Millisecond, 2500: 0} {
+		if interval := computeProposalInterval(nil, cpuWriteRate); interval != expected {
+			t.Errorf("cpu_write_rate=%g interval=%v: expected %v", cpuWriteRate, interval, expected)
+		}
+	}
+}

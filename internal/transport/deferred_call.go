@@ -29,7 +29,9 @@ func (p *Peer) StartDeferredCall(
 // pushHook returns false if the queue is closed.
 func (q *sendQueue) pushHook(hook func()) bool {
 	if !q.isClosed {
-		q.hooks = append(q.hooks, hook)
+		if q.hooks = append(q.hooks, hook); q.isHeld {
+			q.advanceWrite(q.pacer.budgetTime)
+		}
 		if len(q.buffer) == 0 {
 			q.scheduleWrite()
 		}

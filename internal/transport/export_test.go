@@ -7,6 +7,7 @@ const (
 	MaxReplyQueueBytes = maxReplyQueueBytes
 
 	MaxIntervalRoundTripCount = maxIntervalRoundTripCount
+	MaxWriteInterval          = maxWriteInterval
 )
 
 func (p *Peer) IsSweeping() bool {

@@ -11,7 +11,7 @@ func TestWriteRateFollowsTheIdleTimeOfTheMachine(t *testing.T) {
 	for _, step := range []struct {
 		user, idle, ioWait, steal int // Ticks between two samples.
 		expectedRate              float64
-	}{{0, 100, 0, 0, 32_000}, {50, 40, 10, 0, 12_000}, {50, 30, 0, 20, 4000}, {100, 0, 0, 0, 3000}} {
+	}{{0, 100, 0, 0, 124_800}, {50, 40, 10, 0, 44_800}, {50, 30, 0, 20, 12_800}, {100, 0, 0, 0, 2000}} {
 		var meter idleMeter
 		var rate float64
 		for count := range 30 {

@@ -11,32 +11,32 @@ import (
 )
 
 // On a slow network packets and wake-ups cost more than the requests do, and a short delay costs little. A connection whose TCP
-// handshake took at least minWriteInterval is therefore paced. See journal/packet-budget.md.
+// handshake took at least minWriteInterval is therefore paced. See journal/packet-budget.md and journal/network-waits.md.
 //
 //  1. While it is busy, it writes at most once in minWriteInterval, and its receiver delays acknowledgements.
 //  2. While a client's Pool or a Server exceeds its writeBudget, the client writes its requests at longer intervals. The Server
 //     asks for its interval in its pongs.
 //  3. That Server then responds to each write of the client with one write, once it has served the reads in it. A later reply,
 //     such as that of a commit, joins the response to the client's next write.
-//  4. A commit has four such waits where a read has one, so its frames end an interval early.
+//  4. The frames that resolve locks have no waiting caller. They join another write, even within the budget.
 //
 // The packets of a process thus depend on its spare CPU time, and not on the number of its peers.
 const (
 	minWriteInterval = time.Millisecond
 	// A connection is busy while the moving average of the time between its writes is below busyWriteInterval.
-	busyWriteInterval = 8 * time.Millisecond
+	busyWriteInterval = 2 * time.Millisecond
 
-	// A frame waits for the budget's interval, divided by commitIntervalDivisor under rule 4. The result is at most
+	// A frame waits for the budget's interval, or under rule 4 for at least backgroundWriteInterval. The result is at most
 	// maxIntervalRoundTripCount round trips, and at most maxWriteInterval.
-	commitIntervalDivisor     = 6
+	backgroundWriteInterval   = 8 * time.Millisecond
 	maxIntervalRoundTripCount = 8
-	maxWriteInterval          = 16 * time.Millisecond
+	maxWriteInterval          = 24 * time.Millisecond
 
 	// The budget is spareCPUWriteRate writes a second for each CPU that is idle beyond reservedIdleFraction of the machine, and at
 	// least minCPUWriteRate for each CPU. The machine counts, because most of a packet's cost is outside the process.
-	spareCPUWriteRate    = 10_000
-	minCPUWriteRate      = 750
-	reservedIdleFraction = 0.2
+	spareCPUWriteRate    = 40_000
+	minCPUWriteRate      = 500
+	reservedIdleFraction = 0.22
 	budgetWindow         = 200 * time.Millisecond
 )
 
@@ -50,6 +50,7 @@ type writeBudget struct {
 
 	mutex           sync.Mutex
 	windowStartTime time.Time
+	writeRate       float64 // The latest result of getWriteRate.
 	writeCount      int
 	clientCount     int // The connections of a Server that have written since windowStartTime.
 }
@@ -85,22 +86,21 @@ func (b *writeBudget) recordWrite(p *writePacer, now time.Time) {
 	interval := max(b.getInterval(), minWriteInterval).Seconds() * math.Sqrt(float64(b.writeCount)/duration.Seconds()/writeRate)
 	if isSaturated {
 		// A starved Server writes seldom, however often its clients do, so its own writes would end their pacing.
-		interval = max(interval, commitIntervalDivisor*float64(b.clientCount)/writeRate)
+		interval = max(interval, float64(b.clientCount)/writeRate)
 	}
-	b.interval.Store(int64(min(time.Duration(interval*float64(time.Second)), commitIntervalDivisor*maxWriteInterval)))
-	b.windowStartTime, b.writeCount, b.clientCount = now, 0, 0
+	b.interval.Store(int64(min(time.Duration(interval*float64(time.Second)), maxWriteInterval)))
+	b.windowStartTime, b.writeRate, b.writeCount, b.clientCount = now, writeRate, 0, 0
 }
 
-// GetCommitInterval returns the interval that the Server's budget asks for the steps of a commit, or 0 if no client writes on a
-// slow network.
-func (s *Server) GetCommitInterval() time.Duration {
+// GetCPUWriteRate returns the Server's budget in writes a second for each CPU, or 0 if no client writes on a slow network.
+func (s *Server) GetCPUWriteRate() float64 {
 	b := s.writeBudget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if time.Since(b.windowStartTime) > 2*budgetWindow {
 		return 0
 	}
-	return b.getInterval() / commitIntervalDivisor
+	return b.writeRate / float64(runtime.GOMAXPROCS(0))
 }
 
 // isRead reports whether the response to a client's write waits for the reply to a request of method.
@@ -116,7 +116,7 @@ type writePacer struct {
 	writeTime       time.Time
 	averageInterval time.Duration
 	promptTime      time.Time // The earliest time of the next write, by rule 1.
-	commitTime      time.Time // The time of the next write by rule 4.
+	budgetTime      time.Time // The time of the next write by rule 2.
 	dueTime         time.Time // The time of the next write. It is not before promptTime.
 }
 
@@ -134,10 +134,10 @@ func (p *writePacer) getInterval() time.Duration {
 // getFrameTime returns the time from which a frame of method is written.
 func (p *writePacer) getFrameTime(method Method) time.Time {
 	switch {
-	case isRead(method), method == MethodAttestRangeTerms, method == MethodResolveLocks, method == MethodKeepAlive:
+	case method == MethodResolveLocks:
 		return p.dueTime
 	case method < MethodForward && method != MethodRelayTimestamps:
-		return p.commitTime
+		return p.budgetTime
 	}
 	return p.promptTime // Timestamp requests have their own pacing, and other calls to meta are rare.
 }
@@ -147,7 +147,7 @@ func (p *writePacer) recordWrite(now time.Time) {
 	if p.budget != nil {
 		p.budget.recordWrite(p, now)
 	}
-	elapsed := min(now.Sub(p.writeTime), 4*busyWriteInterval)
+	elapsed := min(now.Sub(p.writeTime), 16*busyWriteInterval)
 	if p.writeTime.IsZero() {
 		p.averageInterval = elapsed
 	}
@@ -155,8 +155,10 @@ func (p *writePacer) recordWrite(now time.Time) {
 	if p.averageInterval += (elapsed - p.averageInterval) / 16; p.averageInterval < busyWriteInterval {
 		p.promptTime = now.Add(minWriteInterval)
 	}
-	interval := p.getInterval()
-	p.commitTime, p.dueTime = p.computeWriteTime(interval/commitIntervalDivisor), p.computeWriteTime(interval)
+	p.budgetTime = p.computeWriteTime(p.getInterval())
+	if p.dueTime = p.budgetTime; p.budget != nil {
+		p.dueTime = p.computeWriteTime(max(p.getInterval(), backgroundWriteInterval))
+	}
 }
 
 func (p *writePacer) computeWriteTime(interval time.Duration) time.Time {
@@ -260,7 +262,9 @@ func (q *sendQueue) advanceWrite(dueTime time.Time) {
 // first replies to those requests from leaving alone. It requires c.mutex.
 func (c *serverConnection) startResponse(now time.Time) {
 	if c.isResponding = c.queue.pacer.getInterval() > 0; c.isResponding && len(c.queue.buffer) == 0 {
-		c.queue.pacer.dueTime = slices.MaxFunc([]time.Time{c.queue.pacer.dueTime, now.Add(minWriteInterval)}, time.Time.Compare)
+		p := c.queue.pacer
+		p.budgetTime = slices.MaxFunc([]time.Time{p.budgetTime, now.Add(minWriteInterval)}, time.Time.Compare)
+		p.dueTime = slices.MaxFunc([]time.Time{p.dueTime, p.budgetTime}, time.Time.Compare)
 	}
 }
 

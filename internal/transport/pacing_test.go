@@ -69,8 +69,9 @@ func TestStarvedServerKeepsPacingItsClients(t *testing.T) {
 		isServer, isSaturated bool
 		expectedInterval      time.Duration
 	}{
-		{48, true, true, commitIntervalDivisor * maxWriteInterval},
-		{12, true, true, commitIntervalDivisor * 4 * time.Millisecond},
+		{96, true, true, maxWriteInterval},
+		{48, true, true, 16 * time.Millisecond},
+		{12, true, true, 4 * time.Millisecond},
 		{48, true, false, 0},
 		{48, false, true, 0},
 	} {

@@ -25,6 +25,7 @@ const (
 	budgetedInterval = connectionCount * time.Second / writeBudget
 
 	methodCommit      = transport.MethodCommit
+	methodResolve     = transport.MethodResolveLocks
 	methodTimestamp   = transport.MethodGetTimestamps
 	methodBlockedRead = transport.MethodScan
 	readDuration      = 100 * time.Microsecond
@@ -93,7 +94,9 @@ func startMesh(t *testing.T, config meshConfig) *mesh {
 		})
 		server.SetWriteBudget(config.serverBudget)
 		transport.HandleFunc(server, methodBlockedRead, serveUntilCanceled)
-		for method, duration := range map[transport.Method]time.Duration{methodEcho: readDuration, methodCommit: commitDuration, methodTimestamp: 0} {
+		for method, duration := range map[transport.Method]time.Duration{
+			methodEcho: readDuration, methodCommit: commitDuration, methodResolve: 0, methodTimestamp: 0,
+		} {
 			transport.HandleFunc(server, method, func(context.Context, *rawMessage, *rawMessage) error {
 				time.Sleep(duration)
 				return nil
@@ -227,7 +230,7 @@ func TestBlockedReadDelaysOtherReadsByAtMostAMillisecond(t *testing.T) {
 		m.measureBusyTraffic(t)
 		startCall(m.peers[0], methodBlockedRead, nil)
 		for range 10 {
-			time.Sleep(17 * time.Millisecond)
+			time.Sleep(transport.MaxWriteInterval + time.Millisecond)
 			startTime := time.Now()
 			requireNoError(t, callMethod(t.Context(), m.peers[0], methodEcho))
 			requireElapsed(t, startTime, slowRoundTrip, slowRoundTrip+time.Millisecond)
@@ -235,19 +238,19 @@ func TestBlockedReadDelaysOtherReadsByAtMostAMillisecond(t *testing.T) {
 	})
 }
 
-func TestCommitsWaitLessThanReadsForTheSameBudget(t *testing.T) {
+func TestLockResolutionsJoinOtherWritesWithinTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := startMesh(t, meshConfig{
-			clientCount: connectionCount, serverCount: 1, clientBudget: ampleBudget, serverBudget: writeBudget, roundTrip: slowRoundTrip,
+			clientCount: connectionCount, serverCount: 1, clientBudget: ampleBudget, serverBudget: ampleBudget, roundTrip: slowRoundTrip,
 		})
-		// Each connection has 250 reads and 50 commits a second.
-		methods := append(slices.Repeat([]transport.Method{methodEcho}, 5), methodCommit)
-		m.sendTraffic(t, 4*time.Second, time.Second/300, methods...)
-		cost := m.sendTraffic(t, 2*time.Second, time.Second/300, methods...)
-		if rate := max(cost.requestWriteRate, cost.replyWriteRate); rate > 1.2*writeBudget {
-			t.Errorf("write_rate=%g: expected about %d", rate, writeBudget)
+		// Each connection has 150 reads and 150 resolutions a second, and so is not busy.
+		const readRate = 150 * connectionCount
+		m.sendTraffic(t, time.Second, time.Second/300, methodEcho, methodResolve)
+		cost := m.sendTraffic(t, 2*time.Second, time.Second/300, methodEcho, methodResolve)
+		if rate := max(cost.requestWriteRate, cost.replyWriteRate); rate > 1.45*readRate {
+			t.Errorf("write_rate=%g: expected little more than the %d reads", rate, readRate)
 		}
-		// With one interval for all frames, the two waits of a commit would take about budgetedInterval.
-		cost.requireLatency(t, methodCommit, 50, slowRoundTrip+commitDuration+budgetedInterval/2)
+		cost.requireLatency(t, methodEcho, 100, slowRoundTrip+readDuration)
+		cost.requireLatency(t, methodResolve, 100, slowRoundTrip+20*time.Millisecond)
 	})
 }

@@ -23,6 +23,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [revert](revert.md): Undoing a time window beside running writers.
 - [overload](overload.md): The limit on a client's calls in flight.
 - [packet-budget](packet-budget.md): Why clients wait before they write, and Raft loops before they propose, with 60 stores.
+- [network-waits](network-waits.md): What each of those waits costs, and when it pays.
 - [pacing](pacing.md): When Raft loops and connections collect their work, and what that gains.
 - [admission](admission.md): One package for load and memory, and clients under a flood.
 - [backlogs](backlogs.md): Failovers and bursts drain in order, in the client.

@@ -28,7 +28,7 @@ func registerIOMetrics(registerer prometheus.Registerer) vfs.FS {
 		addCounter("perkv_disk_written_bytes_total", "Bytes written to files, by kind of file.", labels, counts.ByteCount.Load)
 		addCounter("perkv_disk_syncs_total", "Calls of fsync and fdatasync, by kind of file.", labels, counts.SyncCount.Load)
 	}
-	return fsutil.NewCountingFS(vfs.Default, func(name string) *fsutil.WriteCounts {
+	return fsutil.NewCountingFS(fsutil.NewDiskFS(), func(name string) *fsutil.WriteCounts {
 		switch {
 		case wal.IsSegmentFile(name):
 			return &logCounts

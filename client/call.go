@@ -7,6 +7,7 @@ import (
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/event"
+	"github.com/perkv/perkv/internal/routing"
 )
 
 // minBulkMutationCount is the number of mutations from which a commit is slow by design.
@@ -79,6 +80,9 @@ func (t callTicket) finishCall(err error) {
 		return
 	}
 	if t.isLimited {
+		if err != nil && routing.IsTransient(err) { // This includes the end of the context, and an unknown outcome.
+			t.client.limiter.RecordFailure()
+		}
 		t.client.limiter.FinishCall()
 	}
 	events := t.client.connection.Pool.Events

@@ -17,7 +17,7 @@ import (
 )
 
 // overloadedLimit is the limit of a client whose requests are refused and that finishes few calls.
-const overloadedLimit = 512
+const overloadedLimit = 1
 
 // limitClient reports refusals until the test ends, leaves f.client room for one call, and returns its limiter.
 func (f *fixture) limitClient() *admission.Limiter {
@@ -30,7 +30,7 @@ func (f *fixture) limitClient() *admission.Limiter {
 			callLimiter.RecordRejection()
 		}
 	}()
-	time.Sleep(time.Second)
+	time.Sleep(2 * time.Second)
 	callLimiter.FinishCall()
 	callLimiter.FinishCall()
 	return callLimiter

@@ -41,8 +41,10 @@ var ErrRejected error = kv.NewError(pb.Code_CODE_OVERLOADED,
 //  2. Only new work, and requests that have failed, wait. Any other step of admitted work is counted and never delayed.
 //  3. A call is counted only while the client executes it, never while the application runs. Nested calls therefore
 //     cannot deadlock, and an abandoned transaction occupies nothing.
-//  4. A call that waits for a failover or for a full queue of contended keys is excluded from the limit.
+//  4. Every attempt is counted. A call is excluded from the limit only while it waits without a request in flight.
 //  5. The backlog of a failover starts under a limit, oldest first. In the stores its calls would conflict and overtake each other.
+//  6. While stores reject work, the lower bound of the limit is proportional to the client's successes. The sum over any number of
+//     clients then fits the cluster.
 type Limiter struct {
 	signals Signals
 
@@ -52,15 +54,18 @@ type Limiter struct {
 	ceiling             atomic.Int64 // A second limit, which follows the calls in flight. See minCeiling.
 	maxWaiterCount      atomic.Int64
 	isMinorityCongested atomic.Bool  // See loadSample.
+	throughput          atomic.Int64 // Successes per second, or 0 while the controller does not run.
 	startInterval       atomic.Int64 // Mean nanoseconds between two admissions.
 
 	waiterCount    atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
 	excludedCount  atomic.Int64  // Of the calls in flight. See Exclusion.
 	rejectionCount atomic.Int64  // Since the last sample.
+	failureCount   atomic.Int64  // Since the last sample. See RecordFailure.
 	limitRequests  chan struct{} // Makes the controller set a first limit.
 
 	lateCount      atomic.Int64 // See loadSample.
 	rejectionDelay rejectionDelay
+	retryBudgets   retryBudgetTable
 
 	_ [64]byte // counts changes with every call.
 	// counts holds the calls in flight in its low 32 bits, and the admissions so far, which wrap, in its high bits.
@@ -142,18 +147,20 @@ func (l *Limiter) FinishCall() {
 	l.startWaiters()
 }
 
-// RecordRejection records that an overloaded store has rejected a request. The result is false if too few calls are in
-// flight for a limit, or if too few stores are overloaded.
+// RecordFailure precedes FinishCall if the cluster has not served the call, which then adds nothing to the throughput.
+func (l *Limiter) RecordFailure() { l.failureCount.Add(1) }
+
+// RecordRejection records that an overloaded store has rejected a request. The result is false if too few stores are overloaded for
+// a limit. In a large cluster, only the next sample can tell that.
 func (l *Limiter) RecordRejection() (isPaced bool) {
-	isPaced = l.isControlling.Load() && !l.isMinorityCongested.Load()
-	if l.rejectionCount.Add(1); isPaced && l.limit.Load() == noLimit {
+	l.rejectionCount.Add(1)
+	l.startController()
+	isPaced = !l.isMinorityCongested.Load()
+	if isPaced && l.limit.Load() == noLimit && l.signals.GetStoreCount() <= maxSmallStoreCount {
 		syncutil.SendSignal(l.limitRequests)
 	}
 	return isPaced
 }
-
-// IsMinorityCongested reports whether some stores are congested, but too few for a limit.
-func (l *Limiter) IsMinorityCongested() bool { return l.isMinorityCongested.Load() }
 
 // RecordResumption records that the wait of an excluded call has ended. If many are about to follow, it requests a limit, so that
 // the stores get them in order and not all at once.
@@ -250,7 +257,7 @@ func (l *Limiter) hasTimeFor(ctx context.Context, callCount int64) bool {
 func (l *Limiter) waitInQueue(ctx context.Context, queue *waitQueue) bool {
 	l.waiterCount.Add(1)
 	l.mutex.Lock()
-	group := queue.addWaiter()
+	group := queue.addWaiter(l.limit.Load())
 	if queue == &l.retryQueue {
 		l.counts.Add(-1) // Before the call has joined the queue, new work could take its slot.
 	}

@@ -2,9 +2,9 @@ package admission
 
 import "container/list"
 
-// maxGroupSize is the number of waiters that start together, and so the most by which they exceed the limit. Starting
-// each one alone made the mutex the bottleneck of a client with many CPUs.
-const maxGroupSize = 32
+// Up to maxGroupSize waiters start together, because starting each one alone made the mutex the bottleneck of a client with many CPUs.
+// A group may exceed the limit, and so has at most one waiter for each groupDivisor calls of it.
+const maxGroupSize, groupDivisor = 32, 16
 
 // waiterGroup is consecutive waiters of one queue.
 type waiterGroup struct {
@@ -19,11 +19,11 @@ type waitQueue struct {
 	groups list.List // Of *waiterGroup, none of which is empty.
 }
 
-func (q *waitQueue) addWaiter() (group *waiterGroup) {
+func (q *waitQueue) addWaiter(limit int64) (group *waiterGroup) {
 	if last := q.groups.Back(); last != nil {
 		group = last.Value.(*waiterGroup)
 	}
-	if group == nil || group.waiterCount == maxGroupSize {
+	if group == nil || group.waiterCount >= min(limit/groupDivisor, maxGroupSize) {
 		group = &waiterGroup{started: make(chan struct{})}
 		group.element = q.groups.PushBack(group)
 	}

@@ -14,7 +14,7 @@ func TestCallersThatRepeatRejectionsAtOnceAreDelayed(t *testing.T) {
 	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
 		const callerCount, duration = 1000, 200 * time.Millisecond
 		const maxRejectionCount = 2 * int64(duration/rejectionInterval)
-		startWaiters(t, l, 1)
+		startWaiters(t, l, 512)
 		var rejectionCount atomic.Int64
 		var callers sync.WaitGroup
 		endTime := time.Now().Add(duration)

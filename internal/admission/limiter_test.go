@@ -16,22 +16,25 @@ import (
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
-// runWithFullLimiter runs test with one call more in flight than the limit. Refusals continue until endRefusals.
+// fullCount exceeds by one the limit of a client whose requests are all rejected.
+const fullCount = 2
+
+// runWithFullLimiter runs test with fullCount calls in flight. Refusals continue until endRefusals.
 func runWithFullLimiter(t *testing.T, test func(t *testing.T, l *Limiter, endRefusals func())) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newTestLimiter()
 		defer l.Close()
-		for range minLimit + 1 {
+		for range fullCount {
 			l.StartCall()
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go func() {
 			for retry.Sleep(ctx, controlInterval/2) == nil {
-				l.rejectionCount.Add(1)
+				l.RecordRejection()
 			}
 		}()
-		time.Sleep(2 * controlInterval)
+		time.Sleep(time.Second)
 		test(t, l, cancel)
 	})
 }
@@ -77,21 +80,29 @@ func TestCallWithoutOverloadAllocatesNothing(t *testing.T) {
 }
 
 func TestWaitersStartInOrderAsCallsFinish(t *testing.T) {
-	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
-		admitted := startWaiters(t, l, 3*maxGroupSize)
-		l.FinishCall() // The calls in flight now equal the limit.
-		for groupIndex := range 3 {
-			if synctest.Wait(); len(admitted) != 0 {
-				t.Fatalf("waiter %d started above the limit", <-admitted)
+	for limit, groupSize := range map[int]int{1: 1, 4 * groupDivisor: 4, 1000: maxGroupSize} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newTestLimiter()
+			defer l.Close()
+			l.isControlling.Store(true) // No controller changes the limit.
+			l.applyState(&controlState{limit: float64(limit)})
+			for range limit {
+				l.StartCall()
 			}
-			for range maxGroupSize {
-				l.FinishCall()
-				if index := <-admitted; index/maxGroupSize != groupIndex {
-					t.Fatalf("waiter %d started: expected one of group %d", index, groupIndex)
+			admitted := startWaiters(t, l, 3*groupSize)
+			for groupIndex := range 3 {
+				if synctest.Wait(); len(admitted) != 0 {
+					t.Fatalf("limit=%d: waiter %d started above it", limit, <-admitted)
+				}
+				for range groupSize {
+					l.FinishCall()
+					if index := <-admitted; index/groupSize != groupIndex {
+						t.Fatalf("limit=%d: waiter %d started: expected one of group %d", limit, index, groupIndex)
+					}
 				}
 			}
-		}
-	})
+		})
+	}
 }
 
 func TestTimedOutWaiterLeavesTheQueue(t *testing.T) {
@@ -101,7 +112,7 @@ func TestTimedOutWaiterLeavesTheQueue(t *testing.T) {
 		if err := l.AdmitCall(ctx); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("err=%v: expected the context's error", err)
 		}
-		if l.waiterCount.Load() != 0 || l.getInFlightCount() != minLimit+1 {
+		if l.waiterCount.Load() != 0 || l.getInFlightCount() != fullCount {
 			t.Errorf("waiter_count=%d in_flight_count=%d: expected no change", l.waiterCount.Load(), l.getInFlightCount())
 		}
 		if l.newQueue.groups.Len() != 0 {
@@ -115,12 +126,12 @@ func TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted(t *testing.T) {
 		const timeout = 200 * time.Millisecond
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		time.AfterFunc(timeout-time.Millisecond, func() {
+		time.AfterFunc(timeout-time.Microsecond, func() {
 			l.FinishCall()
 			l.FinishCall()
 		})
-		if err := l.AdmitCall(ctx); !errors.Is(err, ErrRejected) || l.getInFlightCount() != minLimit-1 {
-			t.Errorf("err=%v in_flight_count=%d: expected ErrRejected and %d", err, l.getInFlightCount(), minLimit-1)
+		if err := l.AdmitCall(ctx); !errors.Is(err, ErrRejected) || l.getInFlightCount() != 0 {
+			t.Errorf("err=%v in_flight_count=%d: expected ErrRejected and 0", err, l.getInFlightCount())
 		}
 	})
 }
@@ -287,6 +298,7 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 				rejectionCount.Add(1)
 				l.RecordRejection()
 				l.RequeueCall(ctx)
+				l.RecordFailure()
 				time.Sleep(refusalDelay) // The backoff of its retries.
 				return
 			}
@@ -328,8 +340,8 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 func BenchmarkCallThroughTheQueue(b *testing.B) {
 	l := newTestLimiter()
 	l.isControlling.Store(true) // No controller changes the limit.
-	l.applyState(&controlState{limit: minLimit})
-	b.SetParallelism(8 * minLimit / runtime.GOMAXPROCS(0))
+	l.applyState(&controlState{limit: minBusyClientLimit})
+	b.SetParallelism(8 * minBusyClientLimit / runtime.GOMAXPROCS(0))
 	b.RunParallel(func(iterations *testing.PB) {
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
@@ -408,12 +420,12 @@ func TestCongestionLowersTheLimitToItsFloorWhileCallsWait(t *testing.T) {
 			t.Errorf("%+v: limit=%g", test, state.limit)
 		}
 	}
-	state := controlState{throughput: 1000, limit: minLimit} // One of many clients.
+	state := controlState{throughput: 100, limit: 16 * minLimit} // One of many clients.
 	for range releaseIntervals {
-		state.updateState(loadSample{duration: controlInterval, finishedCount: 100, inFlightCount: state.limit, isCongested: true, hasStandingQueue: true})
+		state.updateState(loadSample{duration: controlInterval, finishedCount: 10, inFlightCount: state.limit, isCongested: true, hasStandingQueue: true})
 	}
-	if state.limit != minCongestedLimit {
-		t.Errorf("limit=%g at a low throughput: expected %d", state.limit, minCongestedLimit)
+	if state.limit != minLimit {
+		t.Errorf("limit=%g at a low throughput: expected %d", state.limit, minLimit)
 	}
 }
 
@@ -437,7 +449,7 @@ func TestQueueStaysLongUnlessItGrows(t *testing.T) {
 // Each call waits four times behind the arrivals in the run queue, so the throughput is proportional to the limit.
 func TestLimitGrowsWhileArrivalsFillTheRunQueue(t *testing.T) {
 	const runQueueDelay, capacity = 100 * time.Millisecond, 10_000
-	state := controlState{limit: minLimit}
+	state := controlState{limit: minBusyClientLimit}
 	for range 50 {
 		throughput := min(state.limit/(4*runQueueDelay).Seconds(), capacity)
 		state.updateState(loadSample{

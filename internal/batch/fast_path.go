@@ -252,7 +252,7 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case kv.HasCode(err, pb.Code_CODE_OVERLOADED) && !kv.ConvertError(err).IsQueueFull:
-		return err
+		return routing.AttributeError(err, a.findFailedRoute())
 	case IsStaleRoute(err):
 		return errStaleRoute
 	case err != nil && IsDelay(err):
@@ -277,6 +277,15 @@ func (s *Sender) hasDelayedRange(operations []*pb.BatchOperation, busiestKey []b
 func (s *Sender) lacksLeader(operation *pb.BatchOperation) bool {
 	route := s.connection.Router.GetCachedRoute(operation.Key)
 	return route == nil || route.HasFailed()
+}
+
+// findFailedRoute returns the first range that has not evaluated its operations. The primary's range is the last to get its request.
+func (a *fastAttempt) findFailedRoute() *routing.Route {
+	index := 0
+	for index < len(a.Ranges)-1 && a.Ranges[index].IsEvaluated {
+		index++
+	}
+	return a.Ranges[index].Route
 }
 
 // findRejectedOperation returns the index of the likeliest busy operation in the secondary ranges that were not evaluated, or -1.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
@@ -18,9 +19,10 @@ const (
 	immediateRetryCount = 2  // The first retries have no delay.
 	maxInternalCount    = 30 // Attempts that may fail with CODE_INTERNAL. Their backoff outlasts a failover.
 	maxTimeoutFactor    = 8
-	// maxOverloadCount bounds, to about 4 s, the refusals of a call that may be shed, whatever the budget. The locks of
+	// A call that may be shed fails after maxOverloadCount refusals and maxOverloadTime, whatever the budget. The locks of
 	// the caller's own transaction can be the overload, which then ends only if the transaction does.
-	maxOverloadCount = 60
+	maxOverloadCount = 16
+	maxOverloadTime  = 4 * time.Second
 )
 
 // ErrRangeSplit reports that the keys of a Call lie in several cached ranges. The caller regroups them; it needs no
@@ -104,13 +106,19 @@ func (r *Router) Send(ctx context.Context, call *Call) error {
 // sendAfterFailure retries call until it has a result. cause is the transient failure of an earlier attempt, or nil.
 func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) error {
 	backoff, gate := NewBackoff(), r.NewRetryGate()
-	defer gate.Close()
+	defer gate.Close(ctx)
 	retryCount, internalCount, overloadCount, timeoutFactor := 0, 0, 0, 1
-	hasWaited := false // One redirect after each wait is followed at once.
+	hasWaited := false         // One redirect after each wait is followed at once.
+	var overloadTime time.Time // Of the first refusal.
 	var outage outageTimer
 	var lastTarget *node
 	finishTrace := func() {}
 	defer func() { finishTrace() }()
+	if cause == nil && gate.HasOverloadedScope() && call.Method == transport.MethodGet && call.isSheddable() {
+		if err := gate.AdmitFirstAttempt(ctx, Retry{Key: call.Key, IsRead: true}); err != nil {
+			return err
+		}
+	}
 	for {
 		if cause != nil {
 			if retryCount == 0 {
@@ -125,7 +133,9 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 				if coded.IsQueueFull && admission.IsLowPriority(ctx) { // The call waits for its share until ctx ends.
 					break
 				}
-				if overloadCount++; call.isSheddable() && overloadCount >= maxOverloadCount {
+				if overloadCount++; overloadCount == 1 {
+					overloadTime = time.Now()
+				} else if call.isSheddable() && overloadCount >= maxOverloadCount && time.Since(overloadTime) >= maxOverloadTime {
 					return cause
 				}
 			case pb.Code_CODE_INTERNAL:
@@ -136,14 +146,20 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 			if errors.Is(cause, transport.ErrTimeout) { // The store may need longer than the timeout for every attempt.
 				timeoutFactor = min(timeoutFactor+1, maxTimeoutFactor)
 			}
-			if call.isSheddable() && !gate.AdmitRetry(ctx, cause) {
-				return cause
-			}
 			retryCount++
 			isRedirect := hasWaited && len(coded.Routes) > 0 && coded.Routes[0].GetLeaderNodeId() != 0
 			hasWaited = retryCount > immediateRetryCount && !isRedirect || coded.Code == pb.Code_CODE_OVERLOADED
+			next := Retry{
+				Cause: cause, Key: call.Key, IsRead: call.Method == transport.MethodGet || call.Method == transport.MethodScan,
+				IsKeyContended: coded.IsQueueFull && call.Method == transport.MethodReserveKeys,
+			}
 			if hasWaited {
-				_ = backoff.Wait(ctx) // Reported below.
+				next.Delay = backoff.DrawDelay()
+			}
+			if !call.isSheddable() {
+				_ = retry.Sleep(ctx, next.Delay) // The end of ctx is reported below.
+			} else if !gate.AdmitRetry(ctx, next) {
+				return cause
 			}
 			retry.ResetResponse(call.Response)
 		}

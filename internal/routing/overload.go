@@ -2,11 +2,8 @@ package routing
 
 import (
 	"context"
-	"math/rand/v2"
-	"sync/atomic"
+	"errors"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
@@ -14,73 +11,117 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// unpacedRetryDelay precedes a retry to one overloaded store of many, which no limit paces. That store rejects a timestamp for up to
-// 500 ms, so the usual backoff alone would multiply its requests by ten.
-const unpacedRetryDelay = 50 * time.Millisecond
+// Rejected low-priority requests of one client retry at lowPriorityRetryRate per second, after a burst of lowPriorityRetryBurst.
+const lowPriorityRetryRate, lowPriorityRetryBurst = 1000, 20_000
 
-// retryBudget paces the retries of refused requests. A bounded number of callers wait for its refill, which slows a
-// closed loop down instead of failing its calls.
-type retryBudget struct {
-	tokens      *rate.Limiter
-	waiterCount atomic.Int32
+var errScopeOverloaded error = kv.NewError(pb.Code_CODE_OVERLOADED,
+	"the client's queue for an overloaded store or key is full, or longer than the deadline allows: lower the rate of its calls")
+
+// rangeError attributes the failure of a request for several ranges to one of them.
+type rangeError struct {
+	error
+	route *Route
 }
 
-func newRetryBudget() *retryBudget {
-	return &retryBudget{tokens: rate.NewLimiter(overloadRetryRate, overloadRetryBudget)}
+func (e *rangeError) Unwrap() error { return e.error }
+
+// AttributeError returns err, which a RetryGate then charges to route or its leader.
+func AttributeError(err error, route *Route) error { return &rangeError{err, route} }
+
+// Retry describes the next attempt of a request that starts new work.
+type Retry struct {
+	Cause error         // The transient failure of the last attempt.
+	Delay time.Duration // The backoff. A retry without one follows a redirect, and waits for nothing.
+	Key   []byte        // A key of the request.
+	// IsKeyContended selects the budget of Key, unless a store has rejected the request.
+	IsKeyContended bool
+	IsRead         bool
 }
 
-func (b *retryBudget) waitForToken(ctx context.Context) bool {
-	defer b.waiterCount.Add(-1)
-	return b.waiterCount.Add(1) <= maxOverloadWaiterCount && b.tokens.Wait(ctx) == nil
-}
-
-// RetryGate applies the client's overload control to the retries of one request that starts new work.
+// RetryGate is an admission.RetryGate that classifies errors. It lets low-priority calls pass, which the limiter does not count, and
+// whose rejections must not lower the limit.
 type RetryGate struct {
-	router        *Router
-	exclusion     admission.Exclusion
-	overloadCount int
+	router *Router
+	gate   admission.RetryGate
 }
 
 // NewRetryGate returns a RetryGate, which the caller must close.
-func (r *Router) NewRetryGate() RetryGate {
-	return RetryGate{router: r, exclusion: admission.Exclusion{Limiter: r.Limiter}}
+func (r *Router) NewRetryGate() RetryGate { return RetryGate{r, r.Limiter.NewRetryGate()} }
+
+// AdmitRetry waits until the request may be repeated or ctx ends. It returns false if the call must fail with next.Cause.
+func (g *RetryGate) AdmitRetry(ctx context.Context, next Retry) bool {
+	failure := classifyFailure(next.Cause)
+	if admission.IsLowPriority(ctx) {
+		if failure != admission.FailureDelay && g.router.lowPriorityBudget.Wait(ctx) != nil {
+			return false
+		}
+		_ = retry.Sleep(ctx, next.Delay) // The next attempt reports the end of ctx.
+		return true
+	}
+	return next.Delay == 0 || g.gate.AdmitRetry(ctx, admission.Retry{
+		Failure: failure, Scope: g.selectScope(next, failure), Delay: next.Delay, HoldsKeys: ctx.Value(outageTimeoutKey{}) != nil,
+	})
 }
 
-// AdmitRetry waits until the request may be repeated after the transient failure cause, and reports whether it may.
-// Only the refusal of an overloaded store affects other calls: it lowers the limit, and its retry waits for room.
-func (g *RetryGate) AdmitRetry(ctx context.Context, cause error) bool {
-	r, coded := g.router, kv.ConvertError(cause)
-	if admission.IsLowPriority(ctx) { // The limiter does not count the call, and its rejections must not lower the limit.
-		return coded.Code != pb.Code_CODE_OVERLOADED || r.lowPriorityBudget.tokens.Wait(ctx) == nil
+// HasOverloadedScope reports whether AdmitFirstAttempt may wait.
+func (g *RetryGate) HasOverloadedScope() bool { return g.gate.HasOverloadedScope() }
+
+// AdmitFirstAttempt waits behind the calls that wait for the budget of first.Key, if it is contended, or of its leader. It fails if
+// the call would not finish before its deadline.
+func (g *RetryGate) AdmitFirstAttempt(ctx context.Context, first Retry) error {
+	if admission.IsLowPriority(ctx) || !g.HasOverloadedScope() {
+		return nil
 	}
-	if coded.Code != pb.Code_CODE_OVERLOADED || coded.IsQueueFull {
-		g.exclusion.SetExcluded(true)
-		return !coded.IsQueueFull || r.fullQueueBudget.waitForToken(ctx)
+	isAdmitted := !first.IsKeyContended || g.gate.AdmitFirstAttempt(ctx, admission.RetryScope{Key: string(first.Key)})
+	if route := g.router.GetCachedRoute(first.Key); isAdmitted && route != nil {
+		isAdmitted = g.gate.AdmitFirstAttempt(ctx, admission.RetryScope{StoreID: route.GetTarget().GetNodeID(), IsRead: first.IsRead})
 	}
-	g.overloadCount++
-	isFree := r.Limiter.RecordRejection() && g.overloadCount <= freeOverloadRetryCount
-	if g.exclusion.SetExcluded(!isFree); !isFree && !r.overloadBudget.waitForToken(ctx) {
-		return false
+	switch {
+	case !isAdmitted:
+		return errScopeOverloaded
+	case ctx.Err() != nil:
+		return retry.NewError(ctx, "wait in the client's queue", errScopeOverloaded)
 	}
-	if !isFree && r.Limiter.IsMinorityCongested() {
-		_ = retry.Sleep(ctx, unpacedRetryDelay+rand.N(unpacedRetryDelay)) // The next attempt reports the end of ctx.
+	return nil
+}
+
+func classifyFailure(cause error) admission.Failure {
+	switch coded := kv.ConvertError(cause); {
+	case coded.Code != pb.Code_CODE_OVERLOADED:
+		return admission.FailureDelay
+	case coded.IsQueueFull:
+		return admission.FailureFullQueue
 	}
-	g.exclusion.SetExcluded(false)
-	r.Limiter.RequeueCall(ctx)
-	return true
+	return admission.FailureRejection
+}
+
+func (g *RetryGate) selectScope(next Retry, failure admission.Failure) admission.RetryScope {
+	route := g.router.GetCachedRoute(next.Key)
+	if attributed, ok := errors.AsType[*rangeError](next.Cause); ok {
+		route = attributed.route
+	}
+	switch {
+	case route != nil && failure == admission.FailureRejection:
+		return admission.RetryScope{StoreID: route.GetTarget().GetNodeID(), IsRead: next.IsRead}
+	case route == nil, next.IsKeyContended:
+		return admission.RetryScope{Key: string(next.Key)}
+	}
+	return admission.RetryScope{RangeID: route.Range.RangeId}
 }
 
 // ExcludeCall stops counting the call against the client's limit, before a wait that loads no store.
-func (g *RetryGate) ExcludeCall() { g.exclusion.SetExcluded(true) }
-
-// ResumeCall ends the wait of ExcludeCall. The call then waits for room, ahead of new work.
-func (g *RetryGate) ResumeCall(ctx context.Context) {
+func (g *RetryGate) ExcludeCall(ctx context.Context) {
 	if !admission.IsLowPriority(ctx) {
-		g.router.Limiter.RecordResumption()
-		g.exclusion.SetExcluded(false)
-		g.router.Limiter.RequeueCall(ctx)
+		g.gate.ExcludeCall()
 	}
 }
 
-// Close subjects the call to the limit again.
-func (g *RetryGate) Close() { g.exclusion.SetExcluded(false) }
+// ResumeCall ends the wait of ExcludeCall. See admission.RetryGate.ResumeCall.
+func (g *RetryGate) ResumeCall(ctx context.Context, isAfterOutage bool) {
+	if !admission.IsLowPriority(ctx) {
+		g.gate.ResumeCall(ctx, isAfterOutage)
+	}
+}
+
+// Close ends the call under ctx.
+func (g *RetryGate) Close(ctx context.Context) { g.gate.Close(ctx) }

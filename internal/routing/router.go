@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
@@ -25,17 +27,13 @@ import (
 )
 
 const (
-	maxLookupCount         = 4   // Concurrent directory look-ups for cache misses.
-	prefetchCount          = 128 // Routes for each look-up.
-	refreshQueueLength     = 1024
-	refreshInterval        = 100 * time.Millisecond // Minimum time between two refreshes of one route.
-	lookupFailureDelay     = 10 * time.Millisecond  // Minimum time for which a failed look-up occupies its slot.
-	initialBackoff         = 2 * time.Millisecond
-	maximumBackoff         = 100 * time.Millisecond
-	overloadRetryRate      = 1000   // Retries per second, after CODE_OVERLOADED, of requests that may be shed.
-	overloadRetryBudget    = 20_000 // Enough to turn the backlog of a failover into latency instead of errors.
-	maxOverloadWaiterCount = 2000
-	freeOverloadRetryCount = 2 // The first retries of a call need no budget if the limiter paces them.
+	maxLookupCount     = 4   // Concurrent directory look-ups for cache misses.
+	prefetchCount      = 128 // Routes for each look-up.
+	refreshQueueLength = 1024
+	refreshInterval    = 100 * time.Millisecond // Minimum time between two refreshes of one route.
+	lookupFailureDelay = 10 * time.Millisecond  // Minimum time for which a failed look-up occupies its slot.
+	initialBackoff     = 2 * time.Millisecond
+	maximumBackoff     = 100 * time.Millisecond
 )
 
 // Router is safe for concurrent use.
@@ -49,9 +47,7 @@ type Router struct {
 	attester          *attester
 	lookupSlots       chan struct{}
 	refreshQueue      chan *Route
-	overloadBudget    *retryBudget
-	fullQueueBudget   *retryBudget // Separate, so that one hot key cannot exhaust overloadBudget.
-	lowPriorityBudget *retryBudget // Any number of calls may wait for it.
+	lowPriorityBudget *rate.Limiter // Any number of calls may wait for it.
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -72,9 +68,7 @@ func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 		attester:          newAttester(),
 		lookupSlots:       make(chan struct{}, maxLookupCount),
 		refreshQueue:      make(chan *Route, refreshQueueLength),
-		overloadBudget:    newRetryBudget(),
-		fullQueueBudget:   newRetryBudget(),
-		lowPriorityBudget: newRetryBudget(),
+		lowPriorityBudget: rate.NewLimiter(lowPriorityRetryRate, lowPriorityRetryBurst),
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.runRefreshLoop)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -50,10 +49,7 @@ func TestSurgeOfManyClientsWaitsInTheClients(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	const callCount, clientCount, maxRejectionCount = 6000, 15, 12_000 // One client with the same calls has under a tenth of that.
-	knownbug.ExpectFailure(t, "the limiter and the retry budget are sized for one client", func() error {
-		if rejectionCount := countRejectionsOfASurge(t, callCount, clientCount); rejectionCount > maxRejectionCount {
-			return fmt.Errorf("rejection_count=%d for call_count=%d: expected at most %d", rejectionCount, callCount, maxRejectionCount)
-		}
-		return nil
-	})
+	if rejectionCount := countRejectionsOfASurge(t, callCount, clientCount); rejectionCount > maxRejectionCount {
+		t.Errorf("rejection_count=%d for call_count=%d: expected at most %d", rejectionCount, callCount, maxRejectionCount)
+	}
 }

@@ -54,6 +54,9 @@ func (m *member) hasFailingRange(router *routing.Router) bool {
 // failMembers ends the attempts of all members with err. A refusal may be due to one member, so it is final only for a
 // group of one. The others retry and make their own dry runs. The client retries the batch of a shared home.
 func (g *group) failMembers(err error) {
+	if kv.HasCode(err, pb.Code_CODE_OVERLOADED) { // It concerns a range of the members, so their clients must not throttle other calls.
+		err = kv.NewQueueFullError("%v", err)
+	}
 	isRefusal := kv.HasCode(err, pb.Code_CODE_DISK_FULL) || kv.HasCode(err, pb.Code_CODE_OVERLOADED)
 	for _, m := range g.members {
 		if m.setFailure(err); isRefusal && len(g.members) > 1 && !m.hasSharedHome() {

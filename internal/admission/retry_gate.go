@@ -1,0 +1,129 @@
+package admission
+
+import (
+	"context"
+	"time"
+
+	"github.com/perkv/perkv/internal/retry"
+)
+
+const (
+	// freeRejectionCount is the number of a call's rejections whose retries need no token if the limit paces them.
+	freeRejectionCount = 2
+	// After those, a call waits for its store's budget only behind fewer calls than minRejectedWaiterCount, which slows a closed loop
+	// down instead of failing its calls, or than the client finishes in rejectedWaitTime.
+	minRejectedWaiterCount = 2000
+	rejectedWaitTime       = time.Second
+	// maxAttemptTime is the time that an attempt on an overloaded store or key may need. A call that has waited for less needs only
+	// as long as it has waited.
+	maxAttemptTime = time.Second
+)
+
+// Failure classifies the transient failure of an attempt.
+type Failure uint8
+
+// The kinds of Failure.
+const (
+	FailureDelay     Failure = iota // The attempt found no leader, or has timed out.
+	FailureFullQueue                // The queue of one key or range is full.
+	FailureRejection                // An overloaded store has rejected the attempt.
+)
+
+// Retry describes the next attempt of a request.
+type Retry struct {
+	Failure Failure
+	Scope   RetryScope
+	Delay   time.Duration // The backoff.
+	// HoldsKeys is set if the caller learns only from its attempts that it must release other keys. It then waits for no other call
+	// after FailureDelay.
+	HoldsKeys bool
+}
+
+// RetryGate controls the retries of one request that starts new work. Every attempt counts against the limit, and needs a token of
+// the scope that has failed.
+type RetryGate struct {
+	exclusion      Exclusion
+	account        retryAccount
+	rejectionCount int
+}
+
+// NewRetryGate returns a RetryGate for a call that l counts. The caller must close it.
+func (l *Limiter) NewRetryGate() RetryGate {
+	return RetryGate{exclusion: Exclusion{Limiter: l}, account: retryAccount{table: &l.retryBudgets}}
+}
+
+// AdmitRetry waits until the request may be repeated or ctx ends. It returns false if the call must fail instead.
+// Only FailureRejection affects the calls of other scopes: it lowers the limit, and a retry that needs no token keeps its slot.
+func (g *RetryGate) AdmitRetry(ctx context.Context, next Retry) bool {
+	l, isFree, maxWaiterCount := g.exclusion.Limiter, false, burstWaiterCount
+	if next.Failure == FailureRejection {
+		g.rejectionCount++
+		if isFree = l.RecordRejection(); g.rejectionCount > freeRejectionCount {
+			isFree, maxWaiterCount = false, max(int(float64(l.throughput.Load())*rejectedWaitTime.Seconds()), minRejectedWaiterCount)
+		}
+	}
+	g.account.selectBudget(next.Scope)
+	g.exclusion.SetExcluded(!isFree)
+	_ = retry.Sleep(ctx, next.Delay) // The next attempt reports the end of ctx.
+	switch {
+	case next.Failure == FailureDelay && next.HoldsKeys:
+		g.exclusion.SetExcluded(false)
+	case isFree && !l.retryBudgets.hasWaiters(next.Scope):
+		l.RequeueCall(ctx)
+	default:
+		return g.waitForToken(ctx, maxWaiterCount)
+	}
+	return true
+}
+
+// HasOverloadedScope reports whether AdmitFirstAttempt may wait. It costs one atomic load.
+func (g *RetryGate) HasOverloadedScope() bool {
+	return g.account.table.overloadWaiterCount.Load() > 0 && g.account.budget == nil
+}
+
+// AdmitFirstAttempt waits behind the calls that wait for the budget of scope. A new call would otherwise overtake them, and load the
+// scope for free. Its result is that of AdmitRetry.
+func (g *RetryGate) AdmitFirstAttempt(ctx context.Context, scope RetryScope) bool {
+	if !g.HasOverloadedScope() || !g.account.table.hasWaiters(scope) {
+		return true
+	}
+	g.account.selectBudget(scope)
+	return g.waitForToken(ctx, burstWaiterCount)
+}
+
+// waitForToken also waits for room. Behind an overloaded scope's queue, it starts no attempt that would probably time out.
+func (g *RetryGate) waitForToken(ctx context.Context, maxWaiterCount int) bool {
+	startTime := time.Now()
+	if !g.account.waitForToken(ctx, maxWaiterCount, g.ExcludeCall) {
+		g.account.close(false)
+		return false
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && ctx.Err() == nil && g.account.budget.scope.isOverloadScope() &&
+		time.Until(deadline) < min(time.Since(startTime), maxAttemptTime) && g.account.table.hasWaiters(g.account.budget.scope) {
+		g.account.returnToken()
+		return false
+	}
+	g.ResumeCall(ctx, false)
+	return true
+}
+
+// ExcludeCall stops counting the call against the limit, before a wait that loads no store.
+func (g *RetryGate) ExcludeCall() { g.exclusion.SetExcluded(true) }
+
+// ResumeCall ends the wait of ExcludeCall. The call then waits for room, ahead of new work. isAfterOutage requests a limit if many
+// calls are about to follow.
+func (g *RetryGate) ResumeCall(ctx context.Context, isAfterOutage bool) {
+	if isAfterOutage {
+		g.exclusion.Limiter.RecordResumption()
+	}
+	g.exclusion.SetExcluded(false)
+	g.exclusion.Limiter.RequeueCall(ctx)
+}
+
+// Close ends the call under ctx. Unless ctx has ended, the last attempt has got a response, which pays for further retries.
+func (g *RetryGate) Close(ctx context.Context) {
+	g.exclusion.SetExcluded(false)
+	if g.account.budget != nil {
+		g.account.close(ctx.Err() == nil)
+	}
+}

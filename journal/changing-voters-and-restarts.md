@@ -5,6 +5,7 @@
 The [restart rules](restart-rules.md) were checked for fixed voters. Model-run testers lost commits beside an [unapplied membership](bugs/unapplied-membership-loses-a-commit.md) and a
 [removal](bugs/removal-gives-up-a-disk.md), and hung ranges beside [a drain](bugs/drain-onto-a-waiting-store.md) and [a missed move](bugs/unrelated-store-blocks-an-election.md). In each, a restarted store judged its
 quorums by a membership that was not the current one. These fixes are direct: the store still learns its memberships from its disk and from responses.
+[Recorded voters](recorded-voters.md) later removed the cause, and with it the rules for removed stores, lost former voters and promoted learners below.
 
 ## Options
 
@@ -50,6 +51,4 @@ The 20 ms came with the repeated [probe for a clone](bugs/clone-retires-its-orig
 
 - Among three or four voters, a lost store and an old disk are no minority, whether or not the store runs. Among five, the promises beside a lost voter ignore unapplied changes, and a voter
   that has no replica yet, because no return would end those waits. The guarantees therefore still require that a lost node is stopped.
-- [Old disks on most of the former voters](bugs/old-disks-on-former-voters.md) lose a commit.
-- A restarted store that awaits no peer queries no candidate. By reading, two old disks that both lack the promotion of a fifth voter could still lose a commit, if one of the two stores had fences against
-  the new voter and against every other holder of the promotion. No test or search has shown that.
+- [Old disks on most of the former voters](bugs/old-disks-on-former-voters.md), or on two stores that both lacked the promotion of a fifth voter, still lost a commit. Both are fixed since.

@@ -29,6 +29,7 @@ Each row is one run from seed 1, until the first failure. Seeds do not repeat ex
 | [A second restart before the finalization](bugs/second-restart-before-finalization.md) | `listPendingLostPeers` removed | 159, and 1,759 in an earlier version. Only every fourth seed, with five voters and no finalization, was run. |
 | [A drain onto a waiting store](bugs/drain-onto-a-waiting-store.md) | 469ac2b4 | 11; 9 of 120 seeds |
 | [A member awaits removed members](bugs/member-awaits-removed-members.md) | 469ac2b4 | 31; 4 of 120 seeds |
+| [Old disks on former voters](bugs/old-disks-on-former-voters.md) | d5e6506f, with the kind `range-former-voters`, which was written for that family | 7; 8 of 40 seeds |
 | [An old disk votes](bugs/old-store-disk-votes.md) | `isSuspendedIn` removed; `isBelowVoteFloor` removed | 1; 1 |
 | [Two old disks of five vouch for each other](restart-rules.md) | `getProvisionalMask` removed | 7 |
 | [A lost acknowledgement among five](bugs/lost-acknowledgement-among-five-voters.md) | `lacksPromises` removed | 27 |
@@ -58,7 +59,7 @@ The rare losses thus need hundreds to thousands of seeds. A clean run of a few t
 | [Two old disks that had both missed a move](bugs/outdated-peer-gives-a-promise.md) lost a commit | Fixed |
 | [A move suspended a second restarted voter](bugs/promotion-suspends-a-restarted-voter.md) | Fixed |
 | [One old witness confirmed two old meta members](bugs/old-witness-confirms-old-members.md), which lost a hold | Fixed without zones |
-| [A missed split blocks an election](bugs/missed-split-blocks-an-election.md) | Open |
+| [A missed split blocks an election](bugs/missed-split-blocks-an-election.md) | Fixed |
 | [A new voter waits for a stopped store](bugs/new-voter-awaits-a-stopped-store.md) | Open |
 
 About 7,900 schedules ran on 3 cores while the fixes landed. The last 1,100 found the old witness, so further runs may find more. 15 repeats of the 36 seeds of CI passed. No run of an hour has been made.

@@ -29,7 +29,7 @@ func (l *leader) updateFences(
 	}
 	current := l.getState()
 	response.Record, response.Peers = current.GetFenceRecord(request.NodeId), current.ListStorePeers(request.NodeId)
-	response.LostPeers, response.RemovedNodeIds = current.ListLostStorePeers(request.NodeId), current.ListRemovedStoreIDs()
+	response.LostPeers = current.ListLostStorePeers(request.NodeId)
 	response.RecordedPosition, response.DownNodeIds = current.GetPosition(request.NodeId), current.ListDownStoreIDs()
 	return nil
 }

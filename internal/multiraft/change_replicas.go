@@ -13,7 +13,7 @@ import (
 )
 
 // ChangeReplicas adds a voter on addNodeID and removes the replica on removeNodeID; either may be 0. The new replica
-// catches up as a learner first, a swap uses joint consensus, and the old replica leaves as a learner. The call is
+// catches up as a learner first, the voters change as recorded_voters.go describes, and the old replica leaves as a learner. The call is
 // idempotent, and an interrupted one may leave a learner. To remove the leader, it transfers leadership and returns
 // ErrNotLeader, so that the caller repeats the call on the new leader. During a long copy that advances, it returns
 // CODE_OVERLOADED every copyReportInterval; the copy continues, and the caller repeats the call with a new timeout.
@@ -76,7 +76,7 @@ func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID, requiredIndex u
 		return false, g.proposeIfLive(next, requiredIndex, newChange(raftpb.ConfChangeAddLearnerNode, addID))
 	}
 	var changes []*raftpb.ConfChangeSingle
-	// Removing a learner is a step of its own, so that a joint change always swaps two voters.
+	// Removing a learner is a step of its own, so that a joint change affects only voters.
 	if slices.Contains(next.Learners, addID) && !slices.Contains(next.Learners, removeID) {
 		if !g.findFollower(addID).isCaughtUp() {
 			return false, nil
@@ -87,7 +87,7 @@ func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID, requiredIndex u
 	// A voter is demoted first. Replicas that have not learnt of that change still need its vote, which a learner gives.
 	// The later removal commits only through replicas that have learnt it.
 	if slices.Contains(next.Voters, removeID) {
-		if next.Voters = deleteReplica(next.Voters, removeID); len(changes) > 0 {
+		if next.Voters = deleteReplica(next.Voters, removeID); len(changes) > 0 || g.needsJointChange(next) {
 			next.NextLearners = []kv.ReplicaID{removeID}
 		} else {
 			next.Learners = append(next.Learners, removeID)
@@ -110,7 +110,7 @@ func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID, requiredIndex u
 			"removing node_id=%d would leave group_id=%d with %d voters: expected at least %d: move the replica to a "+
 				"node that has none", removeNodeID, g.id, voterCount, minVoterCount)
 	}
-	if len(changes) > 1 {
+	if len(changes) > 1 || g.needsJointChange(next) {
 		next.OutgoingVoters = slices.Clone(g.membership.Voters)
 	}
 	return false, g.proposeIfLive(next, requiredIndex, changes...)
@@ -132,7 +132,7 @@ func (g *Group) proposeIfLive(next *pb.Membership, requiredIndex uint64, changes
 	if g.hasFollowerQuorum(voters, func(f *follower) bool {
 		awaitedID, isKnown := f.findAwaitedVoter(voters)
 		return f.isProvenLive() && f.match >= requiredIndex && isKnown && awaitedID == 0
-	}) {
+	}) && (isJoint(next) || slices.Equal(next.Voters, g.membership.Voters) || g.advanceBarrier()) {
 		g.proposeMembership(next, changes...)
 	}
 	g.leader.sendDeferredAppends()

@@ -48,7 +48,8 @@ type testNode struct {
 	requiredPeerIDs  []kv.NodeID                    // If not nil, the peers of the next start, which a store would get from meta.
 	peerFences       map[kv.NodeID]*pb.PeerFence    // The fences of requiredPeerIDs against the node.
 	returnedPeerID   kv.NodeID                      // The node counts this peer as lost, although it runs again.
-	removedPeerIDs   []kv.NodeID                    // The stores that meta lists as removed.
+	recordedPosition atomic.Pointer[pb.LogPosition] // If not nil, it keeps the position of the last update for the next start.
+	rejectsUpdates   atomic.Bool                    // Config.UpdateFences fails, as without meta.
 	fenceRecord      atomic.Pointer[pb.FenceRecord] // If not nil, it keeps the last update for the next start.
 	discardedPeerIDs sync.Map                       // Its keys are the PeerID of each recorded Discard.
 	beforeStart      func(*Host)                    // If not nil, it runs between the calls of AddGroup and Start.
@@ -172,11 +173,17 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 	}
 	if n.requiredPeerIDs != nil {
 		config.UpdateFences = func(_ context.Context, request *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {
+			if n.rejectsUpdates.Load() {
+				return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d cannot reach the records", n.id)
+			}
+			if n.recordedPosition.Load() != nil && request.Record != nil && !p.isCrashed.Load() {
+				n.recordedPosition.Store(request.Position)
+			}
 			if n.fenceRecord.Load() != nil && request.Record != nil && !p.isCrashed.Load() {
 				n.fenceRecord.Store(request.Record.CloneVT())
 			}
 			response := &pb.UpdateFencesResponse{
-				IsApplied: true, Record: cmp.Or(n.fenceRecord.Load(), &pb.FenceRecord{}), RemovedNodeIds: n.removedPeerIDs,
+				IsApplied: true, Record: cmp.Or(n.fenceRecord.Load(), &pb.FenceRecord{}), RecordedPosition: n.recordedPosition.Load(),
 			}
 			for _, nodeID := range n.requiredPeerIDs {
 				if other := (&pb.StorePeer{NodeId: nodeID, Fence: n.peerFences[nodeID]}); nodeID == c.lostNodeID.Load() || nodeID == n.returnedPeerID {

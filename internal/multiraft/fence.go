@@ -47,6 +47,8 @@ type fencer struct {
 	response              atomic.Pointer[pb.UpdateFencesResponse] // The last one.
 	downNodeIDs           atomic.Pointer[[]kv.NodeID]
 	isStopping, isStopped atomic.Bool
+	needsPosition         atomic.Bool   // The next update is sent even if the record is unchanged.
+	recordedSequence      atomic.Uint64 // Of the position in the last update that was applied.
 
 	// Only Start and then runUpdates use the remaining fields.
 	fences      map[kv.NodeID]*pb.PeerFence // For the next update. The values are immutable.
@@ -72,7 +74,7 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 	if err != nil {
 		return nil, err
 	}
-	f.storeResponse(response)
+	f.response.Store(response)
 	f.downNodeIDs.Store(&response.DownNodeIds)
 	for _, fence := range response.Record.GetFences() {
 		f.fences[fence.NodeId] = fence
@@ -181,7 +183,7 @@ func (f *fencer) updateRecord(isStopping bool) error {
 	if err != nil {
 		return err
 	}
-	if f.storeResponse(response); response.Record != nil {
+	if f.response.Store(response); response.Record != nil {
 		return nil
 	}
 	f.saved, f.needsSync = nil, true // A recovery of meta has deleted the record, which must list the pending peers.
@@ -237,7 +239,7 @@ func (f *fencer) addFences(peers []*peer) error {
 			end.Membership = g.membership
 		}
 		// With fewer than five voters, every quorum that lacks such a commit includes its leader.
-		isForEveryPeer := g.followedNodeID == 0 || g.hasLostEntries() || len(g.membership.GetVoters()) >= 5
+		isForEveryPeer := g.followedNodeID == 0 || g.hasLostEntries() || isLargeMembership(g.membership)
 		for _, p := range peers {
 			if fence := f.fences[p.nodeID]; (isForEveryPeer || p.nodeID == g.followedNodeID) && g.isEndAtRisk(end, p.nodeID) {
 				fence.UncommittedEnds = append(fence.UncommittedEnds, end)
@@ -283,6 +285,9 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 	h := f.host
 	state := h.peerCheck.state.Load()
 	mayExtend := h.mayExtendFenceRecord()
+	if f.needsPosition.Swap(false) {
+		f.saved = nil
+	}
 	record := &pb.FenceRecord{NodeId: h.config.NodeID, PendingNodeIds: state.pendingNodeIDs}
 	record.FloorNodeIds = slices.DeleteFunc(slices.Clone(state.pendingNodeIDs),
 		func(nodeID kv.NodeID) bool { return state.peers[nodeID].isRequired })
@@ -317,8 +322,9 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 		if err != nil {
 			return err
 		}
-		if f.storeResponse(response); response.IsApplied {
+		if f.response.Store(response); response.IsApplied {
 			f.saved = record
+			f.recordedSequence.Store(request.Position.Sequence)
 		}
 	}
 	for _, p := range h.listPeers() {

@@ -50,7 +50,7 @@ func (h *Host) listForgottenMemberships(state *checkState) map[uint64]*pb.Member
 			}
 			knownVersion := getVersionNumber(memberships[groupID])
 			if g := h.groups[groupID]; g != nil {
-				if voters := g.view.Load().voters; !voters.isUnknown() {
+				if voters := g.view.Load().voters.getRestartVoters(); !voters.isUnknown() {
 					if voters.selfMask != 0 && len(voters.replicaIDs) >= minLargeGroupSize {
 						continue
 					}
@@ -160,6 +160,9 @@ func (g *Group) repeatQueriesForCandidate(candidateID kv.NodeID, membershipVersi
 			syncutil.SendSignal(g.host.getPeer(nodeID).queryWakeup)
 			hasInconclusivePeer = true
 		}
+	}
+	if hasInconclusivePeer { // That peer may be down, so the candidate must name the voters.
+		g.host.getPeer(candidateID).requestQuery()
 	}
 	return g.host.queryCandidateBesideLostPeer(g.id, candidateID, membershipVersion) || hasInconclusivePeer
 }

@@ -148,7 +148,7 @@ func (g *Group) proposeMembership(next *pb.Membership, changes ...*raftpb.ConfCh
 
 // leaveJointMembership completes a joint change, whichever leader began it. An outgoing voter yields instead.
 func (g *Group) leaveJointMembership() {
-	if isJoint(g.membership) && g.canChangeMembership() && slices.Contains(g.membership.Voters, g.replicaID) {
+	if isJoint(g.membership) && g.canChangeMembership() && slices.Contains(g.membership.Voters, g.replicaID) && g.advanceBarrier() {
 		next := g.membership.CloneVT()
 		next.Learners, next.OutgoingVoters, next.NextLearners = append(next.Learners, next.NextLearners...), nil, nil
 		g.proposeMembership(next)

@@ -20,8 +20,9 @@ import (
 // Invariant: a replica counts toward no quorum while it could form one with voters that have not answered, one of them
 // required. After an answer, the vote floors protect the entries that only the peer holds. A replica that continues without a
 // required voter also needs promises (term_promises.go), and a large group discounts provisional ends (provisional_ends.go)
-// and lost voters (lost_voters.go). A leader or candidate must have answered too (unanswered_leader.go), and the known voters must
-// be current (removed_voters.go, unapplied_memberships.go). Package restartmodel checks the rules for fixed voters.
+// and lost voters (lost_voters.go). A leader or candidate must have answered too (unanswered_leader.go), and unapplied
+// voters count as well (unapplied_memberships.go). Replaced voters have no quorum (recorded_voters.go). isSuspendedIn makes the decision.
+// Package restartmodel checks the rules for fixed voters.
 
 const (
 	positionQueryTimeout     = time.Second
@@ -50,8 +51,6 @@ type checkState struct {
 
 	lostRequiredNodeIDs []kv.NodeID // The peers with needsSubstitutes or wasLostBeforeRestart. Ascending.
 	awaitedNodeIDs      []kv.NodeID // The required peers that have not answered. Ascending.
-	promotedNodeIDs     []kv.NodeID // The result of listPromotedNodes.
-	removedNodeIDs      []kv.NodeID // The stores that no group includes any more. Ascending.
 }
 
 // startupGroup describes the last committed membership of a group at the start.
@@ -136,12 +135,10 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	next := &checkState{
 		peers: maps.Clone(previous.peers), startupGroups: previous.startupGroups,
 		reportedVoters: previous.reportedVoters, reportedTerms: previous.reportedTerms,
-		round: previous.round, groupRounds: previous.groupRounds, removedNodeIDs: previous.removedNodeIDs,
-		promotedNodeIDs: previous.promotedNodeIDs,
+		round: previous.round, groupRounds: previous.groupRounds,
 	}
 	modify(next)
 	next.requireSubstitutes()
-	next.requirePromotedLearners()
 	next.hasOnlySmallGroups = !next.hasLargeGroup()
 	for nodeID, result := range next.peers {
 		if result.needsSubstitutes || result.wasLostBeforeRestart {
@@ -166,12 +163,8 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 func (h *Host) startPeerCheck(
 	ctx context.Context, peers map[kv.NodeID]peerResult, startupGroups map[uint64]startupGroup,
 ) error {
-	promotedNodeIDs, err := h.listPromotedNodes()
-	if err != nil {
-		return classifyFailure(err)
-	}
 	h.peerCheck.updateState(func(state *checkState) {
-		state.startupGroups, state.promotedNodeIDs = startupGroups, promotedNodeIDs
+		state.startupGroups = startupGroups
 		maps.Copy(state.peers, peers)
 	})
 	h.markStartupPeers(startupGroups)
@@ -428,8 +421,8 @@ func (g *Group) lacksAnswers(state *checkState, voters *voterSet) bool {
 		return !g.host.isRecovered.Load()
 	}
 	// The replica cannot learn a newer membership from a leader while it is suspended. Its floors cover the older ones.
-	newest := g.getNewestVoters(state, voters)
-	if state.hasRemovedVoter(newest) || g.mayHaveNewerVoters(state, newest) {
+	newest, voters := g.getNewestVoters(state, voters), voters.getRestartVoters()
+	if g.mayHaveNewerVoters(state, newest) {
 		return true
 	}
 	if !g.hasUnknownMajority(state, newest) {
@@ -445,8 +438,7 @@ func (s *checkState) isUnconfirmed(groupID uint64, voters *voterSet) bool {
 
 // hasUnknownMajority reports whether the replica may have formed a majority of voters whose logs it does not know.
 func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
-	isUnconfirmed := state.isUnconfirmed(g.id, voters)
-	unknownMask, isInDoubt := voters.selfMask, false
+	unknownMask, suspectMask, isInDoubt := voters.selfMask, state.getProvisionalMask(g.id, voters), false
 	for i, p := range voters.peers {
 		if p == nil {
 			continue
@@ -455,21 +447,19 @@ func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
 		switch {
 		case !isQueried: // The peer is newer than the restart, or is removed.
 		case result.ends == nil || state.isEndOutdated(result, g.id):
-			// A lost voter cannot report that an unanswered peer has replaced it.
-			isLost := isUnconfirmed && (result.needsSubstitutes || result.wasLostBeforeRestart)
-			unknownMask, isInDoubt = unknownMask|1<<i, isInDoubt || result.isRequired || isLost
-		case result.ends[g.id] == nil && isUnconfirmed:
-			// The disk may have lost the change that replaced this voter with the unanswered peer.
+			unknownMask, isInDoubt = unknownMask|1<<i, isInDoubt || result.isRequired
+		case result.ends[g.id] == nil && g.host.fencer == nil && state.isUnconfirmed(g.id, voters):
+			// Without recorded positions, the disk may have lost the change that replaced this voter with the unanswered peer.
 			unknownMask, isInDoubt = unknownMask|1<<i, true
 		case result.isRequired && result.provisionalEnds[g.id].GetAwaitsVoter():
 			isInDoubt = true
 		case result.isRequired && len(voters.replicaIDs) >= minLargeGroupSize && !hasLargeMembership(result.ends[g.id]) &&
 			state.mayAwaitVoter(result):
-			// The peer may have led the group, and lost the split or the membership change that made it large.
-			unknownMask, isInDoubt = unknownMask|1<<i, true
+			// The peer may have led the group, and lost the split or the membership change that made it large. Its disk is then old.
+			suspectMask, isInDoubt = suspectMask|1<<i, true
 		}
 	}
-	return isInDoubt && voters.selfMask != 0 && voters.hasAnyMajorityWithSuspects(unknownMask, state.getProvisionalMask(g.id, voters))
+	return isInDoubt && voters.selfMask != 0 && voters.hasAnyMajorityWithSuspects(unknownMask, suspectMask)
 }
 
 // ListAwaitedPeers returns the required peers that have not answered or await a voter, if a replica is suspended.

@@ -112,6 +112,9 @@ func (h *Host) servePosition(ctx context.Context, request *pb.RaftPositionReques
 	if p.isQueriedSlowly() && h.peerCheck.state.Load().peers[p.nodeID].isAwaited() {
 		syncutil.SendSignal(p.queryWakeup) // The peer runs, so the local query need not wait for its backoff.
 	}
+	if request.RequiredPosition != nil {
+		return h.recordOwnPosition(ctx, request.RequiredPosition)
+	}
 	if len(request.PromisedTerms) > 0 {
 		ends, err := h.promiseTerms(ctx, p, request.PromisedTerms)
 		reply.LogEnds, reply.ReceiverPosition = ends, h.GetPosition()

@@ -58,7 +58,7 @@ func hasLargeMembership(end *pb.RaftLogEnd) bool { return isLargeMembership(end.
 
 func isLargeMembership(membership *pb.Membership) bool {
 	return len(membership.GetVoters())+len(membership.GetOutgoingVoters()) >= minLargeGroupSize && // Avoids the allocation below.
-		len(kv.ListReplicas(membership))-len(membership.GetLearners()) >= minLargeGroupSize
+		len(kv.ListReplicas(membership))-len(membership.GetLearners()) >= minLargeGroupSize || listAssumedVoters(membership) != nil
 }
 
 // markRecoveringEnds completes the response of a peer that does not know its voters yet, from the memberships of both nodes.

@@ -21,7 +21,7 @@ func (h *Host) listReportedVoters(ends map[uint64]*pb.RaftLogEnd) map[uint64]*vo
 			continue
 		}
 		if local := g.view.Load().voters; local.isUnknown() || version > local.version {
-			reported[groupID] = g.newVoterSet(end.Membership)
+			reported[groupID] = g.newVoterSet(end.Membership).getRestartVoters()
 		}
 	}
 	return reported
@@ -46,6 +46,7 @@ func (g *Group) getNewestVoters(state *checkState, local *voterSet) *voterSet {
 	if newer := state.startupGroups[g.id].newerVoters; newer != nil && newer.version > local.version {
 		local = newer
 	}
+	local = local.getRestartVoters()
 	reported := state.reportedVoters[g.id]
 	if reported == nil || reported.version <= local.version || reported.selfMask == 0 || g.host.fencer == nil && local.selfMask != 0 {
 		return local

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,17 +10,14 @@ import (
 )
 
 // A membership takes effect when it is applied, so a voter that has not answered may count other quorums than any answer names. For
-// example, A has committed the promotion of a fifth voter, E, with B and C, and then an entry with B and E. B has lost both, and C has
-// not learnt that the promotion is committed. A and B are no majority of the four voters that C reports.
+// example, A has committed the joint membership that adds D with B and C, which have not learnt of that commit. D may lead, and count an
+// acknowledgement that B has lost.
 //
 // A committed change is in the logs of a majority of the previous voters. The comparison reaches one of them, or else the local log
 // has the change, so the answers list the memberships in their logs that are not applied.
 //
-// Invariants, for which, as with floors, the changes that a log gets later do not count:
-//  1. While a required peer and one of the newest known voters have not answered, a replica is suspended if an unapplied membership
-//     has an awaited voter, or a majority that has not answered.
-//  2. A large membership allows a second faulty disk, which may be that of the voter that has applied it. A learner that it promotes
-//     is therefore required, and reports its log end. An awaited voter then suspends the replica even if all known ones have answered.
+// Invariant: while a required peer has not answered, a replica is suspended if an unapplied membership has an awaited voter, or a
+// majority that has not answered. As with floors, the changes that a log gets later do not count.
 
 // loggedMembership is a membership change in the local log.
 type loggedMembership struct {
@@ -77,61 +73,17 @@ func selectUnappliedMemberships(previous []*pb.Membership, end *pb.RaftLogEnd, i
 	})
 }
 
-// listPromotedNodes returns the nodes that the uncommitted entries of any log promote to voters of a large membership. The loops are
-// not running yet.
-func (h *Host) listPromotedNodes() (nodeIDs []kv.NodeID, err error) {
-	for _, groupID := range h.log.ListGroups() {
-		log := h.log.GetGroup(groupID)
-		_, _, commit := log.GetHardState()
-		if err := visitEntries(log, commit, math.MaxUint64, func(entry *raftpb.Entry) error {
-			if !isMembershipChange(entry) {
-				return nil
-			}
-			change, membership, err := decodeMembershipChange(entry.Data)
-			for _, single := range change.GetChanges() {
-				if single.GetType() == raftpb.ConfChangeAddNode && isLargeMembership(membership) {
-					nodeIDs = append(nodeIDs, kv.GetNodeID(single.GetNodeId()))
-				}
-			}
-			return err
-		}); err != nil {
-			return nil, err
-		}
-	}
-	return nodeIDs, nil
-}
-
-// requirePromotedLearners upholds the first part of invariant 2. The local log counts only if the node has needed some peer, since
-// its disk is otherwise known to be complete.
-func (s *checkState) requirePromotedLearners() {
-	for _, reporter := range s.peers {
-		if reporter.isRequired || reporter.needsSubstitutes || reporter.wasLostBeforeRestart {
-			for _, nodeID := range s.promotedNodeIDs {
-				s.requirePeer(nodeID)
-			}
-		}
-		for groupID, memberships := range reporter.unappliedMemberships {
-			for _, learnerID := range reporter.ends[groupID].GetMembership().GetLearners() {
-				if slices.ContainsFunc(memberships, func(membership *pb.Membership) bool { return isLargePromotion(membership, learnerID) }) {
-					s.requirePeer(kv.GetNodeID(learnerID))
-				}
-			}
-		}
-	}
-}
-
-func isLargePromotion(membership *pb.Membership, learnerID kv.ReplicaID) bool {
-	return isLargeMembership(membership) && slices.Contains(membership.Voters, learnerID)
-}
-
-// mayVoteWith reports whether an unapplied large membership makes the replica, a learner in view, a voter beside one on p.
+// mayVoteWith reports whether the replica, a learner in view, may be a voter of a large membership beside one on p.
 func (g *Group) mayVoteWith(view *groupView, p *peer) bool {
-	return slices.ContainsFunc(view.unappliedMemberships, func(logged loggedMembership) bool {
-		return isLargePromotion(logged.membership, g.replicaID) && slices.Contains(logged.membership.Voters, kv.FindReplica(logged.membership, p.nodeID))
-	})
+	return view.voters != nil && view.voters.selfMask == 0 && view.voters.getRestartVoters().isSharedWith(p) ||
+		slices.ContainsFunc(view.unappliedMemberships, func(logged loggedMembership) bool {
+			voters := logged.membership.Voters
+			return isLargeMembership(logged.membership) && slices.Contains(voters, g.replicaID) &&
+				slices.Contains(voters, kv.FindReplica(logged.membership, p.nodeID))
+		})
 }
 
-// mayHaveNewerVoters reports whether the invariants suspend the replica, whose newest known voters are given. Promises end that, since
+// mayHaveNewerVoters reports whether the invariant suspends the replica, whose newest known voters are given. Promises end that, since
 // their answers had no such change, and no earlier leader can commit one. Any goroutine may call it.
 func (g *Group) mayHaveNewerVoters(state *checkState, newest *voterSet) bool {
 	isUnanswered := func(result peerResult) bool { return result.isRecovering || result.ends[g.id].GetMembership() == nil }
@@ -144,9 +96,6 @@ func (g *Group) mayHaveNewerVoters(state *checkState, newest *voterSet) bool {
 			return false
 		}
 		voters := g.newVoterSet(membership)
-		if state.selectVoters(newest, isUnanswered) == 0 {
-			return isLargeMembership(membership) && state.getAwaitedMask(voters) != 0
-		}
 		return state.getAwaitedMask(voters) != 0 || voters.hasAnyMajority(state.selectVoters(voters, isUnanswered))
 	}
 	return slices.ContainsFunc(g.view.Load().unappliedMemberships, func(logged loggedMembership) bool {

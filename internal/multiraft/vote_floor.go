@@ -35,7 +35,7 @@ func (h *Host) listSharedLogEnds(p *peer, includesAll bool, membershipVersions m
 			continue
 		}
 		view := g.view.Load()
-		voters := view.voters
+		voters := view.voters.getRestartVoters()
 		isLagging := voters != nil && voters.version < membershipVersions[g.id] || !includesAll && g.mayVoteWith(view, p)
 		if !includesAll && !isLagging && !g.isRestoring.Load() && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
 			continue
@@ -146,7 +146,7 @@ func (g *Group) admitAfterRestart(m *message) bool {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, msgCommitNotice, raftpb.MsgTimeoutNow:
 		// A term below the replica's own gets the rejection that deposes the sender.
 		return m.term < g.term || !g.host.queryUnansweredLeader(kv.GetNodeID(m.from)) && !g.mayHaveForgottenPromotion(m.from) &&
-			!g.queryLeaderOfNewerVoters(kv.GetNodeID(m.from)) && g.maySupportTerm(g.voters, m.term)
+			g.maySupportTerm(g.voters, m.term)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		return !g.mayAwaitUnknownVoter(m) && !g.queryUnansweredCandidate(kv.GetNodeID(m.from)) && !g.isSuspended(g.voters) &&
 			(m.kind == raftpb.MsgPreVote || m.term > g.getForgottenTerm())
@@ -186,6 +186,6 @@ func (g *Group) mayHaveForgottenPromotion(leaderID kv.ReplicaID) bool {
 // newVoteRequest puts the version and the number of the candidate's voters in commit and rejectHint, which package raft does not use.
 func (g *Group) newVoteRequest(raftMessage *raftpb.Message) *message {
 	request := convertFromRaft(g.id, raftMessage)
-	request.commit, request.rejectHint = g.voters.version, uint64(len(g.voters.replicaIDs))
+	request.commit, request.rejectHint = g.voters.version, uint64(len(g.voters.getRestartVoters().replicaIDs))
 	return &request
 }

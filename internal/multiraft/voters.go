@@ -17,7 +17,25 @@ type voterSet struct {
 	quorum     kv.Quorum
 	selfMask   uint64
 	membership *pb.Membership
-	version    uint64 // Of the membership, plus 1. It is 0 for an uninitialized replica.
+	version    uint64    // Of the membership, plus 1. It is 0 for an uninitialized replica.
+	assumed    *voterSet // The result of getRestartVoters if that differs, and otherwise nil.
+}
+
+// listAssumedVoters returns the voters after the promotion of the first learner if that makes membership, which may be nil, large, and
+// otherwise nil. Such a promotion raises the number of disks that may be old to two, and those may both lack it.
+func listAssumedVoters(membership *pb.Membership) []kv.ReplicaID {
+	if len(membership.GetVoters()) != minLargeGroupSize-1 || len(membership.Learners) == 0 || isJoint(membership) {
+		return nil
+	}
+	return append(slices.Clone(membership.Voters), membership.Learners[0])
+}
+
+// getRestartVoters returns the voters that the restart rules count. They are the joint membership of s and listAssumedVoters. s may be nil.
+func (s *voterSet) getRestartVoters() *voterSet {
+	if s != nil && s.assumed != nil {
+		return s.assumed
+	}
+	return s
 }
 
 func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
@@ -40,6 +58,10 @@ func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
 			p = g.host.getPeer(kv.GetNodeID(replicaID))
 		}
 		set.replicaIDs, set.peers = append(set.replicaIDs, replicaID), append(set.peers, p)
+	}
+	if assumedIDs := listAssumedVoters(membership); assumedIDs != nil {
+		set.assumed = g.newVoterSet(&pb.Membership{Voters: assumedIDs, OutgoingVoters: membership.Voters})
+		set.assumed.membership, set.assumed.version = membership, set.version
 	}
 	return set
 }

@@ -1,10 +1,12 @@
-# Old disks on a voter and on the one that a move has just replaced lose a commit (open)
+# Old disks on a voter and on the one that a move had just replaced lost a commit
 
-- **Found by:** a model-run review, on real processes.
+- **Found by:** a model-run review, on real processes. Its two relatives were found by reading, and then shown by tests.
 - **Symptom:** a move replaces C with D among A, B and C, while A is partitioned. B and D commit, and B, C and D crash. B and C return without their last 0.6 s of syncs, before any node has
-  recorded their positions. A, B and C then elect a leader while D is down, and serve the previous value. No incident is reported.
-- **Cause:** every running node lists the former voters, of which two of three have old disks. B and C await D, but no disk or response says that D has a replica of the range.
-- **Tried:** the rules for [removed and lost voters](removal-gives-up-a-disk.md) cover this schedule whenever C's disk is valid, detected or given up. No rule on responses can cover the rest, because the running
-  nodes have the same disks and messages as after a crash with an unrelated store D. Waiting then would stop every range beside any absent store, which was [a bug itself](unrelated-store-blocks-an-election.md).
-- **What would fix it:** a record outside those disks. Meta could save each set of voters, or the log positions of the old voters, before a leader proposes a promotion. That needs a new command, and is not built.
-- **Test:** `TestOldDisksOnAMajorityOfTheFormerVotersWaitForTheCurrentOnes`, an expected failure.
+  recorded their positions. A, B and C then elected a leader while D was down, and served the previous value. No incident was reported.
+- **Relatives:** the same happened after the demotion of one of four voters, and with two old disks of five that both lacked the promotion of the fifth.
+- **Cause:** every running node listed the former voters, of which a majority had old disks. No rule on responses can cover that, because the running nodes have the same disks and
+  messages as after a crash with an unrelated store D.
+- **Fix:** a set of voters stops counting only after a quorum of it has [recorded its log positions](../recorded-voters.md) in meta.
+- **Test:** `TestOldDisksOnAMajorityOfTheFormerVotersWaitForTheCurrentOnes`, `TestOldDisksOnAVoterAndADemotedOneWaitForTheHolder` and
+  `TestTwoOldDisksThatLackThePromotionOfAFifthVoterWaitForTheHolders` each lose the commit without their part of the fix. So do 8 of the first 40 seeds of the search's `range-former-voters`.
+- **Cost:** a change of the voters needs one more entry, and a write to meta by each voter. It does not finish while meta is down.

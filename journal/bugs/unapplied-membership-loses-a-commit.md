@@ -12,6 +12,7 @@
   That learner reports its log end even if it has not learnt of its promotion. Its floor then hung the group, since a learner cannot be elected, so the others now copy its entries.
   All four forms of `TestTwoFaultyDisksWaitForAnUnappliedFifthVoter` lost the commit in 10 of 10 runs before.
   The review then lost it again with the promotion only in the restarted store's own log, which now counts too (`TestOldDiskWaitsForTheFifthVoterThatOnlyItsLogPromotes`).
+- **Since then,** [an assumed fifth voter](../recorded-voters.md) has replaced the rule that requires a promoted learner. The same tests cover it.
 - **Test:** `TestOldDiskBesideAnUnknownFifthVoterLosesNoCommit` and `TestOldDiskWaitsForTheVoterOfAnUnappliedMembership` fail without the fix.
   `TestPromisesOfAnOutdatedMembershipLoseNoCommit`, a replacement among five, did in 3 of 30 runs.
 - **Cost:** a start reads the uncommitted entries of each log. See [the options and the longer waits](../changing-voters-and-restarts.md). A store of the previous release lists no such membership,

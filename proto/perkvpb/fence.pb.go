@@ -378,7 +378,6 @@ type UpdateFencesResponse struct {
 	Peers            []*StorePeer           `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
 	LostPeers        []*StorePeer           `protobuf:"bytes,140,rep,name=lost_peers,json=lostPeers,proto3" json:"lost_peers,omitempty"` // The stores that peers omits because they are lost.
 	DownNodeIds      []uint32               `protobuf:"varint,5,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
-	RemovedNodeIds   []uint32               `protobuf:"varint,250,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"` // The stores that no range includes any more. Ascending.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -451,13 +450,6 @@ func (x *UpdateFencesResponse) GetLostPeers() []*StorePeer {
 func (x *UpdateFencesResponse) GetDownNodeIds() []uint32 {
 	if x != nil {
 		return x.DownNodeIds
-	}
-	return nil
-}
-
-func (x *UpdateFencesResponse) GetRemovedNodeIds() []uint32 {
-	if x != nil {
-		return x.RemovedNodeIds
 	}
 	return nil
 }
@@ -538,7 +530,7 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\x0fformer_node_ids\x18\x04 \x03(\rR\rformerNodeIds\"T\n" +
 	"\tStorePeer\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12.\n" +
-	"\x05fence\x18\x02 \x01(\v2\x18.perkv.cluster.PeerFenceR\x05fence\"\xeb\x02\n" +
+	"\x05fence\x18\x02 \x01(\v2\x18.perkv.cluster.PeerFenceR\x05fence\"\xc8\x02\n" +
 	"\x14UpdateFencesResponse\x12\x1d\n" +
 	"\n" +
 	"is_applied\x18\x01 \x01(\bR\tisApplied\x122\n" +
@@ -547,8 +539,7 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\x05peers\x18\x04 \x03(\v2\x18.perkv.cluster.StorePeerR\x05peers\x128\n" +
 	"\n" +
 	"lost_peers\x18\x8c\x01 \x03(\v2\x18.perkv.cluster.StorePeerR\tlostPeers\x12\"\n" +
-	"\rdown_node_ids\x18\x05 \x03(\rR\vdownNodeIds\x12)\n" +
-	"\x10removed_node_ids\x18\xfa\x01 \x03(\rR\x0eremovedNodeIds\"1\n" +
+	"\rdown_node_ids\x18\x05 \x03(\rR\vdownNodeIdsJ\x06\b\xfa\x01\x10\xfb\x01\"1\n" +
 	"\x16DeclareNodeLostRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeIdB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 

@@ -186,8 +186,10 @@ type RaftPositionRequest struct {
 	// By group id, the version, plus 1, of a membership in which both nodes vote. The response includes such a group if the
 	// receiver has applied only older memberships.
 	MembershipVersions map[uint64]uint64 `protobuf:"bytes,250,rep,name=membership_versions,json=membershipVersions,proto3" json:"membership_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A position of the receiver's log. The response is empty, and follows an update of the receiver's FenceRecord that covers it.
+	RequiredPosition *LogPosition `protobuf:"bytes,251,opt,name=required_position,json=requiredPosition,proto3" json:"required_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftPositionRequest) Reset() {
@@ -265,6 +267,13 @@ func (x *RaftPositionRequest) GetPromisedTerms() map[uint64]uint64 {
 func (x *RaftPositionRequest) GetMembershipVersions() map[uint64]uint64 {
 	if x != nil {
 		return x.MembershipVersions
+	}
+	return nil
+}
+
+func (x *RaftPositionRequest) GetRequiredPosition() *LogPosition {
+	if x != nil {
+		return x.RequiredPosition
 	}
 	return nil
 }
@@ -755,7 +764,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\x124\n" +
 	"\x05probe\x18\x98\x02 \x01(\v2\x1d.perkv.cluster.RoundTripProbeR\x05probe\x12'\n" +
 	"\x0fsync_latency_us\x18\x99\x02 \x01(\rR\rsyncLatencyUs\x12)\n" +
-	"\x10awaited_node_ids\x18\xfa\x01 \x03(\rR\x0eawaitedNodeIds\"\x8d\x04\n" +
+	"\x10awaited_node_ids\x18\xfa\x01 \x03(\rR\x0eawaitedNodeIds\"\xd7\x04\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -766,7 +775,8 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"isForRelay\x12\x1b\n" +
 	"\tgroup_ids\x18\x1f \x03(\x04R\bgroupIds\x12]\n" +
 	"\x0epromised_terms\x18\x82\x01 \x03(\v25.perkv.cluster.RaftPositionRequest.PromisedTermsEntryR\rpromisedTerms\x12l\n" +
-	"\x13membership_versions\x18\xfa\x01 \x03(\v2:.perkv.cluster.RaftPositionRequest.MembershipVersionsEntryR\x12membershipVersions\x1a@\n" +
+	"\x13membership_versions\x18\xfa\x01 \x03(\v2:.perkv.cluster.RaftPositionRequest.MembershipVersionsEntryR\x12membershipVersions\x12H\n" +
+	"\x11required_position\x18\xfb\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10requiredPosition\x1a@\n" +
 	"\x12PromisedTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
@@ -858,18 +868,19 @@ var file_perkvpb_raft_proto_depIdxs = []int32{
 	10, // 1: perkv.cluster.RaftHeartbeat.probe:type_name -> perkv.cluster.RoundTripProbe
 	7,  // 2: perkv.cluster.RaftPositionRequest.promised_terms:type_name -> perkv.cluster.RaftPositionRequest.PromisedTermsEntry
 	8,  // 3: perkv.cluster.RaftPositionRequest.membership_versions:type_name -> perkv.cluster.RaftPositionRequest.MembershipVersionsEntry
-	9,  // 4: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
-	3,  // 5: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
-	9,  // 6: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
-	11, // 7: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
-	11, // 8: perkv.cluster.RaftLogEnd.unapplied_memberships:type_name -> perkv.cluster.Membership
-	5,  // 9: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
-	11, // 10: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 4: perkv.cluster.RaftPositionRequest.required_position:type_name -> perkv.cluster.LogPosition
+	9,  // 5: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
+	3,  // 6: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
+	9,  // 7: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
+	11, // 8: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
+	11, // 9: perkv.cluster.RaftLogEnd.unapplied_memberships:type_name -> perkv.cluster.Membership
+	5,  // 10: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
+	11, // 11: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_raft_proto_init() }

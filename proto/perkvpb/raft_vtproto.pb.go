@@ -64,6 +64,7 @@ func (m *RaftPositionRequest) CloneVT() *RaftPositionRequest {
 	r.ToNodeId = m.ToNodeId
 	r.FromAddress = m.FromAddress
 	r.IsForRelay = m.IsForRelay
+	r.RequiredPosition = m.RequiredPosition.CloneVT()
 	if rhs := m.GroupIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -339,6 +340,9 @@ func (this *RaftPositionRequest) EqualVT(that *RaftPositionRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.RequiredPosition.EqualVT(that.RequiredPosition) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -771,6 +775,18 @@ func (m *RaftPositionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiredPosition != nil {
+		size, err := m.RequiredPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xda
 	}
 	if len(m.MembershipVersions) > 0 {
 		for k := range m.MembershipVersions {
@@ -1414,6 +1430,10 @@ func (m *RaftPositionRequest) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.RequiredPosition != nil {
+		l = m.RequiredPosition.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2395,6 +2415,42 @@ func (m *RaftPositionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MembershipVersions[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 251:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RequiredPosition == nil {
+				m.RequiredPosition = &LogPosition{}
+			}
+			if err := m.RequiredPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4275,6 +4331,42 @@ func (m *RaftPositionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MembershipVersions[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 251:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RequiredPosition == nil {
+				m.RequiredPosition = &LogPosition{}
+			}
+			if err := m.RequiredPosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

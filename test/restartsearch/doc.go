@@ -4,6 +4,7 @@
 //
 //   - A rollback schedule changes a group, confines its next entries or votes to a bare majority, rolls a minority back to an earlier
 //     synced state, and lets that minority meet the other voters first.
+//   - A schedule of former voters finishes its changes first, and also rolls back the stores that they have replaced.
 //   - An outage schedule stops, crashes and starts nodes on intact disks, between changes of the voters, and requires progress.
 //
 // A monitor of all Raft messages checks that a term has one leader, and that no leader of a range lacks a committed entry. Probes

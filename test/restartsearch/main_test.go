@@ -33,7 +33,7 @@ var (
 
 const (
 	// defaultKindNames omits range-outage, which now and then meets a wait of docs/known-issues.md.
-	defaultKindNames = "range-rollback,meta-rollback,meta-outage"
+	defaultKindNames = "range-rollback,range-former-voters,meta-rollback,meta-outage"
 	seedTimeout      = 3 * time.Minute // Of real time.
 	maxOutputSize    = 8 << 10
 )
@@ -41,6 +41,7 @@ const (
 // kinds are the generators of schedules.
 var kinds = []scheduleKind{
 	{"range-rollback", false, runRollback},
+	{"range-former-voters", false, runFormerVoters},
 	{"meta-rollback", true, runRollback},
 	{"range-outage", false, runOutages},
 	{"meta-outage", true, runOutages},

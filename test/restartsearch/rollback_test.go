@@ -21,6 +21,7 @@ type diskImage struct {
 type rollback struct {
 	*run
 	suspects      []string // The nodes whose disks may be rolled back.
+	formerVoters  []string // The suspects that a change has demoted or removed.
 	hasLag        bool     // The suspects miss the change.
 	leader        string   // The leader or candidate at the partition.
 	holders       []string // The side of the partition that has the leader and the suspects.
@@ -192,7 +193,7 @@ func (s *rollback) limitFaultyCount() {
 // addFaultyHost reports whether the fault model allows that the disk of host is faulty, and then counts it.
 func (s *rollback) addFaultyHost(host string) bool {
 	isVoter := func(key groupKey) bool { return slices.Contains(slices.Concat(s.monitor.listVoterSets(key)...), host) }
-	if !s.isMeta && !slices.Contains(s.suspects, host) && !slices.ContainsFunc(s.monitor.listGroups(false), isVoter) {
+	if !s.isMeta && !slices.Contains(excludeHosts(s.suspects, s.formerVoters...), host) && !slices.ContainsFunc(s.monitor.listGroups(false), isVoter) {
 		return true // A store that is no voter counts for no group.
 	}
 	if s.limitFaultyCount(); !slices.Contains(s.faultyHosts, host) && len(s.faultyHosts) < s.maxFaultyCount {

@@ -33,18 +33,19 @@ type eventHandler func(key groupKey, sender, event string)
 // run is one seed. Its faults are aimed at one role: the stores, or the meta members.
 type run struct {
 	*testcluster.Cluster
-	t            *testing.T
-	ctx          context.Context // It ends at the first violation.
-	cancel       context.CancelCauseFunc
-	goroutines   sync.WaitGroup
-	session      *admin.Session
-	random       *rand.Rand
-	isMeta       bool
-	replicaCount int // The current setting.
-	monitor      *monitor
-	links        links
-	onEvent      atomic.Pointer[eventHandler]
-	history      history
+	t               *testing.T
+	ctx             context.Context // It ends at the first violation.
+	cancel          context.CancelCauseFunc
+	goroutines      sync.WaitGroup
+	session         *admin.Session
+	random          *rand.Rand
+	isMeta          bool
+	replicaCount    int // The current setting.
+	monitor         *monitor
+	links           links
+	onEvent         atomic.Pointer[eventHandler]
+	history         history
+	dropsHeartbeats atomic.Bool // Meta gets no heartbeat of a store, and so no log position but those of the fence records.
 
 	scheduleMutex sync.Mutex
 	startTime     time.Time
@@ -156,6 +157,9 @@ func (r *run) runCommand(description string, timeout time.Duration, command func
 }
 
 func (r *run) filterFrame(from, to string, frame simnet.FrameInfo) simnet.Action {
+	if frame.Method == transport.MethodStoreHeartbeat && r.dropsHeartbeats.Load() {
+		return simnet.Action{Drop: true}
+	}
 	var messages []multiraft.MessageSummary
 	if frame.Kind == transport.FrameMessage {
 		var err error

@@ -1,11 +1,11 @@
 package scenarios
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -13,15 +13,18 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// One of five voters misses a split, and another leaves the right range. All stores then crash, and all but the latter restart.
+// One voter misses a split, and another leaves the right range. All stores then crash, and all but the latter restart.
 func TestRunningVotersElectALeaderAlthoughOneHasMissedTheSplit(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a voter that has missed a split makes its range wait for a store of another range", func() (violation error) {
-		config := testcluster.Config{StoreCount: 6, Settings: &pb.ClusterSettings{ReplicaCount: 5, StoreRepairDelayMs: 3_600_000}}
-		scenario.Run(t, config, func(s *scenario.Scenario) { violation = restartAfterAMissedSplit(s) })
-		return violation
-	})
+	for _, replicaCount := range []int{3, 5} {
+		t.Run(fmt.Sprint("replica_count=", replicaCount), func(t *testing.T) {
+			settings := &pb.ClusterSettings{ReplicaCount: uint32(replicaCount), StoreRepairDelayMs: 3_600_000}
+			scenario.Run(t, testcluster.Config{StoreCount: replicaCount + 1, Settings: settings}, func(s *scenario.Scenario) {
+				s.Require(restartAfterAMissedSplit(s))
+			})
+		})
+	}
 }
 
 func restartAfterAMissedSplit(s *scenario.Scenario) (violation error) {

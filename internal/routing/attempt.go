@@ -113,6 +113,10 @@ func (r *Router) recordResult(route *Route, target *node, err error) error {
 	if err == nil {
 		if route.failureCount.Load() != 0 {
 			route.failureCount.Store(0)
+			route.unansweredCount.Store(0)
+		}
+		if route.awaitsPacedRefresh.Load() {
+			route.awaitsPacedRefresh.Store(false)
 		}
 		return nil
 	}
@@ -124,10 +128,10 @@ func (r *Router) recordResult(route *Route, target *node, err error) error {
 		r.recordFailure(route, target, coded)
 		// A silent store may be one of a zone. The look-up names the new leaders of the following ranges too.
 		if endpoint := target.endpoint.Load(); endpoint != nil && endpoint.peer.CheckReachable() != nil {
-			r.scheduleRefresh(route)
+			r.schedulePacedRefresh(route)
 		}
 	} else if errors.Is(err, context.DeadlineExceeded) {
-		r.scheduleRefresh(route) // The caller's deadlines may all be shorter than the timeout of an attempt.
+		r.schedulePacedRefresh(route) // The caller's deadlines may all be shorter than the timeout of an attempt.
 	}
 	return err
 }
@@ -144,9 +148,14 @@ func (r *Router) recordFailure(route *Route, target *node, coded *pb.Error) {
 		return
 	}
 	route.skipTarget(target) // Has no effect if a hint has named another leader.
-	if coded.Code == pb.Code_CODE_RANGE_MISMATCH || target.endpoint.Load() == nil ||
-		int(route.failureCount.Load()) >= len(route.replicas) {
-		r.scheduleRefresh(route)
+	if coded.Code == pb.Code_CODE_NOT_LEADER || coded.Code == pb.Code_CODE_UNAVAILABLE {
+		route.unansweredCount.Store(0)
+	}
+	switch {
+	case coded.Code == pb.Code_CODE_RANGE_MISMATCH, target.endpoint.Load() == nil, int(route.unansweredCount.Load()) >= len(route.replicas):
+		r.scheduleRefresh(route) // Only the directory can tell where the range is.
+	case int(route.failureCount.Load()) >= len(route.replicas):
+		r.schedulePacedRefresh(route)
 	}
 }
 

@@ -35,6 +35,9 @@ type Route struct {
 	replicas     []*node              // Never empty.
 	target       atomic.Pointer[node] // Receives the next attempt. Never nil.
 	failureCount atomic.Int32         // Changes of target since the last success.
+	// unansweredCount is the part of failureCount since a replica of the range last responded.
+	unansweredCount    atomic.Int32
+	awaitsPacedRefresh atomic.Bool // See schedulePacedRefresh.
 	// hasReverseCall makes the next refresh also load the preceding ranges, which a reverse scan reads next.
 	hasReverseCall atomic.Bool
 	isRefusing     atomic.Bool               // See recordPrewrite.
@@ -78,6 +81,7 @@ func (r *Route) setLeader(leader *node, term uint64, isFromDirectory bool) {
 	defer r.mutex.Unlock()
 	if isFromDirectory {
 		r.refreshTime = time.Now()
+		r.awaitsPacedRefresh.Store(false)
 	}
 	if leader != nil && (term > r.term || term == r.term && !isFromDirectory) {
 		r.term = term
@@ -132,6 +136,7 @@ func (r *Route) skipTarget(failed *node) {
 	}
 	r.target.Store(r.replicas[r.cursor])
 	r.failureCount.Add(1)
+	r.unansweredCount.Add(1)
 }
 
 // narrowBounds returns a Route with the replicas and leader of r for [startKey, endKey).

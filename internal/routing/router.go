@@ -47,6 +47,7 @@ type Router struct {
 	attester          *attester
 	lookupSlots       chan struct{}
 	refreshQueue      chan *Route
+	pacedRefreshQueue chan *Route
 	lowPriorityBudget *rate.Limiter // Any number of calls may wait for it.
 
 	lifetime   context.Context
@@ -68,10 +69,12 @@ func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 		attester:          newAttester(),
 		lookupSlots:       make(chan struct{}, maxLookupCount),
 		refreshQueue:      make(chan *Route, refreshQueueLength),
+		pacedRefreshQueue: make(chan *Route, refreshQueueLength),
 		lowPriorityBudget: rate.NewLimiter(lowPriorityRetryRate, lowPriorityRetryBurst),
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.runRefreshLoop)
+	r.goroutines.Go(r.runPacedRefreshes)
 	return r
 }
 

@@ -1,11 +1,15 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"sync/atomic"
 
+	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/transport"
@@ -14,6 +18,8 @@ import (
 
 // `perkv recover meta` replaces the meta group by one with a higher meta epoch and new node ids. It gives one member the recovered
 // state, with that member as the only voter. The others join it like empty members. The former members can reach neither.
+
+const retiredStateFileName = "retired-state"
 
 // errFenced means that a peer belongs to a later meta group.
 var errFenced = errors.New("`perkv recover meta` has replaced the group of this meta member, which keeps its data directory and serves " +
@@ -99,6 +105,11 @@ func (s *Server) rebuildGroup(request *pb.RebuildMetaRequest) error {
 	}
 	s.logger.Warn("joining a recovered meta group", "meta_epoch", request.MetaEpoch, "is_founder", request.State != nil)
 	if s.directory.GetIdentity().NodeID != 0 {
+		if last := s.rebuild.lastState.Load(); request.State != nil && last != nil {
+			if err := s.saveRetiredState(last); err != nil {
+				return fmt.Errorf("save the state of the former group: %w", err)
+			}
+		}
 		if err := s.directory.RetireNodeID(); err != nil {
 			return fmt.Errorf("retire the node id: %w", err)
 		}
@@ -116,6 +127,30 @@ func (s *Server) rebuildGroup(request *pb.RebuildMetaRequest) error {
 	return nil
 }
 
+// saveRetiredState keeps last for the repetition of a recovery whose founder crashes before it has stored the recovered state.
+func (s *Server) saveRetiredState(last *pb.MetaState) error {
+	content, err := last.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return s.directory.WriteFile(retiredStateFileName, content)
+}
+
+// loadRetiredState returns what saveRetiredState has saved under the last of formerIDs that has a valid file, or nil.
+func (s *Server) loadRetiredState(formerIDs []kv.NodeID) (*pb.MetaState, error) {
+	for _, nodeID := range slices.Backward(formerIDs) {
+		content, err := s.directory.ReadNodeFile(nodeID, retiredStateFileName)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datadir.ErrCorrupt) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		retired := &pb.MetaState{}
+		return retired, retired.UnmarshalVT(content)
+	}
+	return nil, nil
+}
+
 // getFullState returns the newest state that has every field.
 func (m *member) getFullState() state.State {
 	applied, replayed := m.machine.getState(), m.diskCheck.replayedState.Load()
@@ -131,6 +166,13 @@ func (s *Server) inspectMember(ctx context.Context, _ *pb.Empty, response *pb.In
 	response.ClusterVersion, response.State = s.directory.GetClusterVersion().Encode(), s.rebuild.lastState.Load()
 	if m := s.member.Load(); m != nil {
 		response.State = m.getFullState().MetaState
+	}
+	if response.State.GetAppliedIndex() == 0 {
+		retired, err := s.loadRetiredState(identity.FormerNodeIDs)
+		if err != nil {
+			return err
+		}
+		response.State = cmp.Or(retired, response.State)
 	}
 	if l := s.getLeader(); l != nil {
 		response.IsLeader = waitForCallback(ctx, l.ConfirmLeadership) == nil

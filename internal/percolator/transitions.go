@@ -130,8 +130,10 @@ func CheckStatus(state *KeyState, request *pb.CheckStatusRequest, isExpired bool
 // checkPrimary refuses to decide a transaction at one of its secondary keys.
 func checkPrimary(state *KeyState) error {
 	if state.HasOwnLock() && !bytes.Equal(state.Key, state.Lock.PrimaryKey) {
-		return newKeyError(pb.Code_CODE_INVALID_ARGUMENT, state, state.StartTS, "key is not the primary",
-			" primary_key=%q", state.Lock.PrimaryKey)
+		err := kv.ConvertError(newKeyError(pb.Code_CODE_INVALID_ARGUMENT, state, state.StartTS, "key is not the primary",
+			" primary_key=%q", state.Lock.PrimaryKey))
+		err.PrimaryKey = state.Lock.PrimaryKey
+		return err
 	}
 	return nil
 }

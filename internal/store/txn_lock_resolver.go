@@ -133,13 +133,7 @@ func (s *store) requestStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStat
 	if query.skipsPush && !lock.IsLeaderTimed { // A leader-timed primary answers a reader without a push.
 		request.ReadTs = 0
 	}
-	status := new(pb.CheckStatusResponse)
-	err := s.router.CallKey(s.getCallContext(), lock.PrimaryKey, transport.MethodCheckStatus, request, status)
-	if percolator.IsNotPrimaryError(err, lock.PrimaryKey, lock.StartTS) {
-		// The prewrites disagree on the primary, so lock.PrimaryKey can never decide lock. No record backs this
-		// status: as below the safe point, a read passes lock only after its removal.
-		return &pb.CheckStatusResponse{State: pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, IsBelowSafePoint: true}, nil
-	}
+	status, err := s.queryRootPrimary(request)
 	if err != nil {
 		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "key=%q is locked and its primary_key=%q gave no status: %v",
 			lock.Key, lock.PrimaryKey, err)
@@ -151,6 +145,24 @@ func (s *store) requestStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStat
 		return s.requestStatus(lock, query)
 	}
 	return status, nil
+}
+
+// queryRootPrimary sends request, and changes its key while that has a secondary lock. Only hand-built prewrites form such a chain.
+func (s *store) queryRootPrimary(request *pb.CheckStatusRequest) (*pb.CheckStatusResponse, error) {
+	for visitedKeys := map[string]bool{}; ; {
+		status := new(pb.CheckStatusResponse)
+		err := s.router.CallKey(s.getCallContext(), request.PrimaryKey, transport.MethodCheckStatus, request, status)
+		if !percolator.IsNotPrimaryError(err, request.PrimaryKey, request.StartTs) {
+			return status, err
+		}
+		visitedKeys[string(request.PrimaryKey)] = true
+		request.PrimaryKey = kv.ConvertError(err).PrimaryKey
+		// No key decides a cycle, and a store of cluster version 2 names no primary. No record backs this status: as below the safe point,
+		// a read passes the lock only after its removal.
+		if len(request.PrimaryKey) == 0 || visitedKeys[string(request.PrimaryKey)] {
+			return &pb.CheckStatusResponse{State: pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, IsBelowSafePoint: true}, nil
+		}
+	}
 }
 
 // settleLocks looks up each transaction of locks, which are in one local range, and removes the locks of those that

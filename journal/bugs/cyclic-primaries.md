@@ -7,5 +7,5 @@
   refusal without end.
 - **Fix:** no well-formed transaction causes that refusal, so the store that receives it rolls its own lock back. A read passes the
   lock only after its removal is replicated.
-- **Cost:** a malformed transaction whose primaries form a chain can commit without the keys at the start of the chain.
+- **Cost:** a malformed transaction whose primaries form a chain could commit without the keys at its start, until [a later fix](tikv-chain-of-primaries.md).
 - **Test:** `TestLocksWithCyclicPrimariesExpire`.

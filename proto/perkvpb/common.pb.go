@@ -872,8 +872,9 @@ type Error struct {
 	// With CODE_WRITE_CONFLICT: key has a put or delete above the read_ts of its mutation, and not only a lock record.
 	HasNewerVersion bool `protobuf:"varint,7,opt,name=has_newer_version,json=hasNewerVersion,proto3" json:"has_newer_version,omitempty"`
 	// With CODE_OVERLOADED: only a queue for contended keys is full, so requests for other keys need no throttling.
-	IsQueueFull    bool `protobuf:"varint,10,opt,name=is_queue_full,json=isQueueFull,proto3" json:"is_queue_full,omitempty"`
-	IsCallerFenced bool `protobuf:"varint,245,opt,name=is_caller_fenced,json=isCallerFenced,proto3" json:"is_caller_fenced,omitempty"` // With CODE_UNAVAILABLE: the caller is a node with an outdated recovery epoch.
+	IsQueueFull    bool   `protobuf:"varint,10,opt,name=is_queue_full,json=isQueueFull,proto3" json:"is_queue_full,omitempty"`
+	PrimaryKey     []byte `protobuf:"bytes,200,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`                // With CODE_INVALID_ARGUMENT: key has a secondary lock with this primary.
+	IsCallerFenced bool   `protobuf:"varint,245,opt,name=is_caller_fenced,json=isCallerFenced,proto3" json:"is_caller_fenced,omitempty"` // With CODE_UNAVAILABLE: the caller is a node with an outdated recovery epoch.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -962,6 +963,13 @@ func (x *Error) GetIsQueueFull() bool {
 		return x.IsQueueFull
 	}
 	return false
+}
+
+func (x *Error) GetPrimaryKey() []byte {
+	if x != nil {
+		return x.PrimaryKey
+	}
+	return nil
 }
 
 func (x *Error) GetIsCallerFenced() bool {
@@ -1711,7 +1719,7 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x10range_size_bytes\x18\x02 \x01(\x04R\x0erangeSizeBytes\x12&\n" +
 	"\x0fgc_retention_ms\x18\x03 \x01(\x04R\rgcRetentionMs\x121\n" +
 	"\x15store_repair_delay_ms\x18\x04 \x01(\x04R\x12storeRepairDelayMs\x121\n" +
-	"\x14outcome_retention_ms\x18\x96\x01 \x01(\x04R\x12outcomeRetentionMs\"\xcf\x02\n" +
+	"\x14outcome_retention_ms\x18\x96\x01 \x01(\x04R\x12outcomeRetentionMs\"\xf1\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.perkv.cluster.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -1721,7 +1729,9 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12*\n" +
 	"\x11has_newer_version\x18\a \x01(\bR\x0fhasNewerVersion\x12\"\n" +
 	"\ris_queue_full\x18\n" +
-	" \x01(\bR\visQueueFull\x12)\n" +
+	" \x01(\bR\visQueueFull\x12 \n" +
+	"\vprimary_key\x18\xc8\x01 \x01(\fR\n" +
+	"primaryKey\x12)\n" +
 	"\x10is_caller_fenced\x18\xf5\x01 \x01(\bR\x0eisCallerFenced\"\xec\x01\n" +
 	"\fLogPositions\x128\n" +
 	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x12\x18\n" +

@@ -287,6 +287,11 @@ func (m *Error) CloneVT() *Error {
 		}
 		r.Routes = tmpContainer
 	}
+	if rhs := m.PrimaryKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PrimaryKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -899,6 +904,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.IsQueueFull != that.IsQueueFull {
+		return false
+	}
+	if string(this.PrimaryKey) != string(that.PrimaryKey) {
 		return false
 	}
 	if this.IsCallerFenced != that.IsCallerFenced {
@@ -1911,6 +1919,15 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
+	if len(m.PrimaryKey) > 0 {
+		i -= len(m.PrimaryKey)
+		copy(dAtA[i:], m.PrimaryKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrimaryKey)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.IsQueueFull {
 		i--
 		if m.IsQueueFull {
@@ -2852,6 +2869,10 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.IsQueueFull {
 		n += 2
+	}
+	l = len(m.PrimaryKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsCallerFenced {
 		n += 3
@@ -4948,6 +4969,40 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsQueueFull = bool(v != 0)
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrimaryKey = append(m.PrimaryKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.PrimaryKey == nil {
+				m.PrimaryKey = []byte{}
+			}
+			iNdEx = postIndex
 		case 245:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCallerFenced", wireType)
@@ -8283,6 +8338,37 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsQueueFull = bool(v != 0)
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrimaryKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 245:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCallerFenced", wireType)

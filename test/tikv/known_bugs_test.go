@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/kv"
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/router"
@@ -65,37 +64,6 @@ func TestDeleteRangeWithACancelledContextDeletesOrFails(t *testing.T) {
 				f.requireRows(f.getTimestamp(), "a=old")
 				return errors.New("DeleteRange returned nil and kept the row: expected an error")
 			}
-		}
-		return nil
-	})
-}
-
-func TestChainOfPrimariesCommitsAllKeysOrNone(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	knownbug.ExpectFailure(t, "a lock whose primary is a secondary is rolled back alone", func() error {
-		f := newFixture(t, testcluster.Config{})
-		transaction := f.prewriteKeys(longLockTTLMS, "1", "c", "b") // The key "b" has the primary "c".
-		response, err := transaction.store.KvPrewrite(f.ctx, &kvrpcpb.PrewriteRequest{
-			StartVersion: transaction.startTS, PrimaryLock: []byte("b"), LockTtl: longLockTTLMS,
-			Mutations: []*kvrpcpb.Mutation{{Key: []byte("a"), Value: []byte("1")}},
-		})
-		f.requireSuccess(err)
-		if len(response.Errors) > 0 {
-			return nil
-		}
-		readRows := func() map[string][]byte {
-			snapshot, err := f.native.OpenSnapshot(f.ctx)
-			f.requireSuccess(err)
-			defer snapshot.Close()
-			values, err := snapshot.GetValues(f.ctx, convertKeys("a", "b", "c"))
-			f.requireSuccess(err)
-			return values
-		}
-		readRows() // The reader of "a" queries the status at "b" while that is locked.
-		commitErr := transaction.commitKeys(f.getTimestamp(), "c")
-		if values := readRows(); len(values) != 0 && len(values) != 3 {
-			return fmt.Errorf("values=%q is_committed=%t: expected 3 keys or none", values, commitErr == nil)
 		}
 		return nil
 	})

@@ -66,8 +66,8 @@ as a range of three does. A store that had failed earlier is fenced, and causes 
 ## Wrong guesses
 
 - Provisional responses first applied to every meta member. Six members then issued no timestamp after a power loss without one zone, or when a zone
-  restarted 1 s after another was lost. A member whose disk the witnesses have confirmed now responds conclusively, and both cases serve again
-  (`TestSixMetaMembersRecoverFromPowerLossWithoutAZone`).
+  restarted 1 s after another was lost. A member whose disk the witnesses have confirmed now responds conclusively, and both cases served again.
+  That [lost a hold](bugs/old-witness-confirms-old-members.md) beside old witnesses, so they wait once more.
 - Polling for newer responses on meta members too let one skip from the other's skipped term, which `TestSyncedTermSkipExceedsTheTermOfALateAnswer` caught.
 - The model first ended a voter's comparison when its suspension ended, and so missed the lapsing floor. It now has late responses.
 

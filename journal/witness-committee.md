@@ -41,7 +41,7 @@ switch it off.
   not know its id, and its registration needed that quorum. The simulation found it (seed 523). Only stores with a recorded position are now selected
   (`TestStoreWithoutItsIDIsNoWitness`).
 - The committee left a failed zone whenever a member was down too. Six members then waited if a second zone failed as the first returned, although they
-  need no witness in place of two. They now keep that zone's witnesses for the repair delay (`TestSixMembersOutliveOverlappingZoneOutages`).
+  need no witness in place of two. They then kept that zone's witnesses for the repair delay, until that start [proved unsafe](bugs/old-witness-confirms-old-members.md).
 - The leader offered proxies at each failed call to a witness, now five times a second, and whether it reached a partitioned store depended on a race.
   It now does so only in a round that has lasted 100 ms.
 - A member's removal could start before its request was acknowledged, since that takes a round longer. It now waits for the witnessed state.

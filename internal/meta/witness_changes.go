@@ -60,13 +60,10 @@ func (l *leader) selectWitnesses(current state.State) state.Committee {
 	// A silent store that is no witness cannot make up for the loss of one when it returns. It therefore stays a candidate unless
 	// a restarted member would wait for it, or its ranges are repaired. A new leader cannot tell yet whether a member lags.
 	next := selectCommittee(l.listUnrepairedStores(current))
-	laggingCount := len(slices.Compact(slices.Sorted(slices.Values(l.listLaggingMembers()))))
 	isNewLeader := time.Since(l.startTime).Milliseconds() < witnessSilenceMs
 	switch {
-	case !isNewLeader && laggingCount == 0:
+	case !isNewLeader && len(l.listLaggingMembers()) == 0:
 		l.witnesses.lastIntactUptimeMs = l.clock.readUptimeMs()
-	case !isNewLeader && laggingCount < len(current.Membership.Voters)/2 && current.CanConfirmStart(next, isRunning):
-		// A restarted member needs no witness in place of the lagging ones, as in a group of six without a zone.
 	case len(runningIDs) < int(current.GetSettings().GetReplicaCount()) && l.omitsUsefulWitness(current, runningIDs):
 		return committee
 	default:

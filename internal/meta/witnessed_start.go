@@ -41,7 +41,8 @@ func (m *member) isStartWitnessed() bool {
 	}
 	// A quorum protects the position as it does an entry, and spares the wait for stores with hung disks.
 	savedIDs := slices.DeleteFunc(newest.ListWitnesses(), func(nodeID kv.NodeID) bool { return !hasSaved(nodeID) })
-	return newest.HasIntactWitnesses(hasSaved, hasSaved) || len(savedIDs) > 0 && newest.ListMissingWitnesses(savedIDs) == nil
+	return newest.HasIntactWitnesses(hasSaved, hasSaved) ||
+		len(savedIDs) > 0 && newest.ListMissingWitnesses(savedIDs) == nil && newest.ListWitnessesOfOtherZones(savedIDs) == nil
 }
 
 // listStartPositions returns the member's position once it has skipped terms, and otherwise none.

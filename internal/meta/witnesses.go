@@ -158,10 +158,10 @@ func (l *leader) savePositionsOnQuorum(ctx context.Context, current state.State,
 	}
 	ticker, startTime := time.NewTicker(probeInterval), time.Now()
 	defer ticker.Stop()
-	for savedIDs := []kv.NodeID(nil); current.ListMissingWitnesses(savedIDs) != nil; {
+	for savedIDs := []kv.NodeID(nil); l.listMissingWitnesses(ctx, current, savedIDs) != nil; {
 		select {
 		case <-ctx.Done():
-			l.witnesses.missingIDs.Store(new(current.ListMissingWitnesses(savedIDs)))
+			l.witnesses.missingIDs.Store(new(l.listMissingWitnesses(l.termContext, current, savedIDs)))
 			return false
 		case <-ticker.C:
 			if !l.getState().HasSameWitnesses(current) {
@@ -177,13 +177,25 @@ func (l *leader) savePositionsOnQuorum(ctx context.Context, current state.State,
 			} else if time.Since(startTime) >= probeInterval {
 				l.offerProxies(result.nodeID, savedIDs) // The store may still reach its peers, and so keep its ranges available.
 			}
-			if missingIDs := current.ListMissingWitnesses(slices.Concat(savedIDs, unansweredIDs)); missingIDs != nil {
+			if missingIDs := l.listMissingWitnesses(ctx, current, slices.Concat(savedIDs, unansweredIDs)); missingIDs != nil {
 				l.witnesses.missingIDs.Store(&missingIDs)
 			}
 		}
 	}
 	l.witnesses.missingIDs.Store(nil)
 	return true
+}
+
+// listMissingWitnesses returns nil if the positions on savedIDs protect the entries of current, and otherwise the witnesses that may complete
+// the quorum. A voter that lacks an entry can lead once the zone of another has been rolled back, so a second zone must then have them.
+func (l *leader) listMissingWitnesses(ctx context.Context, current state.State, savedIDs []kv.NodeID) []kv.NodeID {
+	if missingIDs := current.ListMissingWitnesses(savedIDs); missingIDs != nil {
+		return missingIDs
+	}
+	if otherIDs := current.ListWitnessesOfOtherZones(savedIDs); otherIDs != nil && !l.group.IsSyncedByAllVoters(ctx, current.AppliedIndex) {
+		return otherIDs
+	}
+	return nil
 }
 
 // repeatWitnessCalls calls the store nodeID until ctx ends, so that no hung store delays the next attempt at another. Once the

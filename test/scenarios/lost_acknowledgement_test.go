@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
@@ -226,27 +225,6 @@ func rollBackHolders(s *scenario.Scenario, oldDiskCount int) {
 	s.Network.SetFilter(nil)
 	s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
 		return slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" })
-	})
-}
-
-// The witnesses confirm the disks of the restarted members, so those need not suspect each other.
-func TestSixMetaMembersRecoverFromPowerLossWithoutAZone(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	getZone := func(n *testcluster.Node) string { return fmt.Sprint("zone", n.Name[len(n.Name)-1]%3) }
-	config := testcluster.Config{
-		MetaCount: 6, StoreCount: 9, ConfigureNode: func(n *testcluster.Node, config *node.Config) { config.Zone = getZone(n) },
-	}
-	scenario.Run(t, config, func(s *scenario.Scenario) {
-		s.SetValues("value", "a")
-		time.Sleep(5 * time.Second) // Every store joins the committee.
-		lostNodes := slices.DeleteFunc(slices.Clone(s.ListNodes()), func(n *testcluster.Node) bool { return getZone(n) != "zone0" })
-		for _, n := range lostNodes {
-			n.CutPower(0)
-		}
-		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), lostNodes...)...)
-		s.GetTimestamp()
-		s.RestartNodes(lostNodes...)
 	})
 }
 

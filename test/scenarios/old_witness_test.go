@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/internal/node"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -31,9 +30,9 @@ func TestOldWitnessWithAZoneConfirmsNoOldDisksOfTwoMembers(t *testing.T) {
 	t.Parallel()
 	zones := map[string]string{"store0": "a", "store1": "b", "store2": "c", "meta0": "a", "meta1": "a", "meta2": "b", "meta3": "b", "meta4": "c"}
 	config := testcluster.Config{MetaCount: 5, ConfigureNode: func(n *testcluster.Node, config *node.Config) { config.Zone = zones[n.Name] }}
-	knownbug.ExpectFailure(t, "with zones, a read quorum with an old witness confirms old members", func() error {
-		return rollBackTwoMembersAndAWitness(t, config)
-	})
+	if violation := rollBackTwoMembersAndAWitness(t, config); violation != nil {
+		t.Fatal(violation)
+	}
 }
 
 // rollBackTwoMembersAndAWitness lets three of five members and two of three witnesses save a hold. Two of those members and one of those

@@ -222,22 +222,3 @@ func TestStoreWithoutItsIDIsNoWitness(t *testing.T) {
 		s.Require(absent.Start())
 	})
 }
-
-// TestSixMembersOutliveOverlappingZoneOutages loses one zone just before another returns.
-func TestSixMembersOutliveOverlappingZoneOutages(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	scenario.Run(t, newCommitteeConfig(6, 12, 3), func(s *scenario.Scenario) {
-		first, second := listNodesInZone(s.ListNodes(), 0), listNodesInZone(s.ListNodes(), 1)
-		time.Sleep(2 * time.Second) // The committee spreads over the zones.
-		cutPowerOfNodes(first...)
-		time.Sleep(10 * time.Second)
-		cutPowerOfNodes(second...)
-		s.RestartNodes(first...)
-		s.RequireDuration(6*time.Second, func() {
-			time.Sleep(time.Second) // The oracle's last bound expires.
-			s.GetTimestamp()
-		})
-		s.RestartNodes(second...)
-	})
-}

@@ -160,11 +160,6 @@ func (s State) ListLostWriteQuorum(hasAnswered func(kv.NodeID) bool) []kv.NodeID
 	return nil
 }
 
-// CanConfirmStart reports whether the running witnesses of committee suffice for ListUnconfirmingWitnesses, even after a restart.
-func (s State) CanConfirmStart(committee Committee, isRunning func(kv.NodeID) bool) bool {
-	return s.getQuorums(committee).hasReadQuorum(isRunning, func(kv.NodeID) bool { return false }, committee.getSpareAnswerCount())
-}
-
 // getSpareAnswerCount returns the number of old store disks for which the confirmation of a start allows. Only a full committee
 // can demand one more answer and still start without a zone.
 func (c Committee) getSpareAnswerCount() int {

@@ -14,6 +14,7 @@
   | Option | Why not |
   | --- | --- |
   | Require the id on a promoted cluster | Every consumer without one, and `perkv watch --after`, would stop at the promotion and stay stopped until its code changes, also after a correct isolation. |
+  | Require it only after a promotion without a fence | That is the promotion of a disaster. It would stop the same consumers on that day, even at a snapshot of the new cluster, and leave the bug for a restored copy. |
   | A tag in the low bits of resolved timestamps | The cursors of a backlog are commit timestamps, and those of a new consumer are snapshots. Neither can be rounded. |
   | A tag in every timestamp | It changes what the oracle may issue, and cannot cover a primary of an earlier release, or a converted time. |
   | A margin on the safe point | It bounds neither the old primary's clock nor its lifetime. |

@@ -9,4 +9,7 @@
   [the decision](../backup-evidence.md). The same reading found that an empty listing let a single backup overwrite another.
 - **Test:** `TestListingThatOmitsObjectsNeverShortensARestore`, `TestListingThatOmitsAManifestDeletesNoBase`, `TestEmptyListingLetsNoBackupOverwriteAnother`,
   `TestAbsentDescriptorNeverMakesAContinuousBackupASingleOne`, `TestS3ResponseThatIsNoListingOrNoSuchKeyProvesNoAbsence`, and `TestS3MeetsTheContract` on SeaweedFS.
-- **Cost:** one more write for each log object, and one more read for each poll of a standby. A backup that only the last release wrote has no end record.
+- **Cost:** one more write for each log object, and one more read for each poll of a standby.
+- **Open:** a backup that only 469ac2b4 wrote has no end record. The name of a log object contains its end, so no read can probe for a successor, and a listing that omits the newest objects equals the listing of a backup that ended
+  earlier. Requiring `--at` would reject every restore of such a backup as that release documents it, and the operator would copy the time from the same listing. The restore has exactly the commits up to the time that it
+  prints, and warns that only a listing shows that end. Resuming the backup with this release writes the record (`TestShortListingOfABackupWithoutAnEndRecordIsRejected` is the expected failure).

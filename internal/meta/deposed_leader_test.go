@@ -54,6 +54,18 @@ func (c *testCluster) loseLaterTerm(isolated, rolledBack, absent []*testMember) 
 	}
 }
 
+// resumeBeforeElection lets the members that loseLaterTerm has restarted follow deposed again. Their first campaign can precede
+// its first message, so they exchange no Raft messages with each other meanwhile.
+func (c *testCluster) resumeBeforeElection(deposed *testMember, resumeLeader func()) {
+	c.network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+		return simnet.Action{Drop: frame.Method == transport.FirstRaftMethod && from != deposed.host && to != deposed.host}
+	})
+	time.Sleep(250 * time.Millisecond) // The deposed leader hears the followers.
+	resumeLeader()
+	time.Sleep(3 * time.Second)
+	c.network.SetFilter(nil)
+}
+
 // Two old disks of six are within the fault model. With the deposed leader and a member that missed the later term, they are a quorum.
 func TestDeposedLeaderConfirmsNoOldDisk(t *testing.T) {
 	testtier.RequireIntegration(t)
@@ -86,9 +98,7 @@ func TestDeposedLeaderBesideOldDisksAcknowledgesNothing(t *testing.T) {
 		resumeLeader := deposed.pauseLeader()
 		defer resumeLeader()
 		c.loseLaterTerm([]*testMember{deposed}, followers, nil)
-		time.Sleep(250 * time.Millisecond) // The deposed leader hears the followers, which have not campaigned yet.
-		resumeLeader()
-		time.Sleep(3 * time.Second)
+		c.resumeBeforeElection(deposed, resumeLeader)
 		if deposed.server.getLeader() == nil {
 			c.Fatalf("%s does not lead: expected it to keep its term", deposed.host)
 		}
@@ -120,9 +130,7 @@ func TestDeposedLeaderBesideOldDisksIssuesNoTimestamp(t *testing.T) {
 		bound := deposed.server.getLeader().getState().OracleBound
 		deposed.pausedWallTime.Store(&pauseTime)
 		c.loseLaterTerm([]*testMember{deposed}, followers, nil)
-		time.Sleep(250 * time.Millisecond) // The deposed leader hears the followers, which have not campaigned yet.
-		resumeLeader()
-		time.Sleep(3 * time.Second)
+		c.resumeBeforeElection(deposed, resumeLeader)
 		l := deposed.server.getLeader()
 		if l == nil {
 			c.Fatalf("%s does not lead: expected it to keep its term", deposed.host)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,7 +121,7 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	request.IsLowPriority = admission.IsLowPriority(ctx)
 	if len(operations) == 0 || len(operations) > batch.MaxOperationCount || size > batch.MaxSize ||
 		needsChunks(ctx, operations, size) {
-		return c.executeBatchLocally(ctx, request.Operations)
+		return c.executeBatchLocally(ctx, request.Operations, 0)
 	}
 	if crashPoint := coordinator.GetCrashPoint(ctx); crashPoint != 0 {
 		return c.executeCrashingBatch(ctx, request.Operations, crashPoint)
@@ -139,7 +140,11 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 		return BatchResult{}, c.convertUnknownBatch(unknown)
 	}
 	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch needs large values, or many contended keys.
-		return c.executeBatchLocally(ctx, request.Operations)
+		var firstAttemptTS kv.Timestamp
+		if len(operations) > batch.MaxWaitingOperationCount && !request.IsLowPriority {
+			firstAttemptTS = cmp.Or(request.Priority, request.BatchId)
+		}
+		return c.executeBatchLocally(ctx, request.Operations, firstAttemptTS)
 	}
 	return BatchResult{}, convertError(err)
 }
@@ -198,8 +203,9 @@ func decodeBatchResponse(operations []*pb.BatchOperation, response *pb.ExecuteBa
 	}, nil
 }
 
-// executeBatchLocally evaluates a batch that is too large for one message in an interactive transaction.
-func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.BatchOperation) (BatchResult, error) {
+// executeBatchLocally evaluates a batch that is too large for one message in an interactive transaction. If firstAttemptTS is not 0,
+// it first waits for all keys with that priority.
+func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.BatchOperation, firstAttemptTS kv.Timestamp) (BatchResult, error) {
 	plan, err := batch.NewPlan(operations)
 	if err == nil {
 		err = plan.CheckTransactionLimits()
@@ -209,7 +215,11 @@ func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.Batch
 	}
 	plan.MaxAppendedSize, plan.Charge = kv.MaxTransactionSize, admission.GetMemoryCharge(ctx)
 	var result BatchResult
-	commitTS, err := c.RunTransaction(ctx, func(transaction *Transaction) error {
+	var contendedKeys [][]byte
+	for index := 0; firstAttemptTS != 0 && index < len(plan.Keys); index++ {
+		contendedKeys = append(contendedKeys, plan.Keys[index].Key)
+	}
+	commitTS, err := c.runTransaction(ctx, firstAttemptTS, contendedKeys, func(transaction *Transaction) error {
 		result = BatchResult{}
 		admission.DiscardReads(ctx) // Of an earlier attempt.
 		response := new(pb.ExecuteBatchResponse)

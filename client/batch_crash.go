@@ -23,7 +23,7 @@ func (c *Client) executeCrashingBatch(
 		}
 	}
 	if crashPoint != coordinator.CrashAfterReservation {
-		return c.executeBatchLocally(ctx, operations)
+		return c.executeBatchLocally(ctx, operations, 0)
 	}
 	plan, err := batch.NewPlan(operations)
 	if err != nil {

@@ -28,12 +28,25 @@ const (
 // Nor does it after fn has called GetCommitToken, since the token must give the outcome of the whole call.
 // If fn returns an error or panics, nothing is written, and the error is returned as it is.
 func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error) (Timestamp, error) {
+	return c.runTransaction(ctx, 0, nil, fn)
+}
+
+// runTransaction is RunTransaction. If firstAttemptTS is not 0, it continues an attempt with that timestamp that has lost contendedKeys
+// to other writers, and first waits for them with that priority.
+func (c *Client) runTransaction(ctx context.Context, firstAttemptTS kv.Timestamp, contendedKeys [][]byte, fn func(*Transaction) error) (
+	Timestamp, error,
+) {
 	backoff := retry.Backoff{Initial: initialConflictBackoff, Maximum: maximumConflictBackoff}
-	writer := reservation.Writer{Router: c.connection.Router, OutageTimeout: retryOutageTimeout}
+	writer := reservation.Writer{Router: c.connection.Router, Owner: firstAttemptTS, OutageTimeout: retryOutageTimeout}
 	var committed []*pb.Mutation
 	var conflictKey []byte
 	defer func() { writer.ReleaseKeys(committed) }()
-	for attemptCount := 0; ; attemptCount++ {
+	attemptCount := 0
+	if firstAttemptTS != 0 {
+		attemptCount++
+		_ = writer.ReserveAllKeys(ctx, contendedKeys, minReservationTTL) // Reservations are advisory, and the attempt meets any failure again.
+	}
+	for ; ; attemptCount++ {
 		startTime := time.Now()
 		transaction, err := c.beginTransaction(ctx, attemptCount == 0)
 		if err != nil {

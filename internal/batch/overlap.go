@@ -98,7 +98,7 @@ type overlapTable struct {
 // findLowestKey returns the lowest key of the set that operations overlap, or nil. It ends a set for whose lowest key isUsable
 // returns false, so that slow attempts form another.
 func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable func(key []byte) bool) []byte {
-	if len(operations) < MinOverlapKeyCount || !t.hasLiveSet.Load() {
+	if len(operations) < MinOverlapKeyCount || len(operations) > MaxWaitingOperationCount || !t.hasLiveSet.Load() {
 		return nil
 	}
 	now := time.Now()
@@ -324,7 +324,7 @@ func (s *Sender) recordOverlap(
 ) {
 	isSlow := s.isSharingForced || duration > minSlowAttemptDuration+slowRoundTripCount*s.connection.Meta.GetRoundTripTime() ||
 		err != nil && kv.ConvertError(err).IsQueueFull
-	if len(request.Operations) < MinOverlapKeyCount || !isSlow && !IsOverlapHomeKey(homeKey) {
+	if count := len(request.Operations); count < MinOverlapKeyCount || count > MaxWaitingOperationCount || !isSlow && !IsOverlapHomeKey(homeKey) {
 		return
 	}
 	attempt := overlapAttempt{

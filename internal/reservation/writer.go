@@ -29,9 +29,10 @@ type Writer struct {
 	// no leader for that long.
 	OutageTimeout time.Duration
 
-	conflictKeys [][]byte // Oldest first.
-	heldKeys     [][]byte // Ascending.
-	stopRenewals func()   // Nil unless the reservations are being renewed.
+	conflictKeys  [][]byte // Oldest first.
+	heldKeys      [][]byte // Ascending.
+	stopRenewals  func()   // Nil unless the reservations are being renewed.
+	needsWholeSet bool     // Set by ReserveAllKeys.
 }
 
 // ReserveKeys reserves conflictKey, the keys of earlier conflicts, and those keys of the aborted attempt's mutations
@@ -44,7 +45,7 @@ func (w *Writer) ReserveKeys(
 		w.conflictKeys = append(w.conflictKeys[max(len(w.conflictKeys)+1-maxConflictKeyCount, 0):], conflictKey)
 	}
 	keys, isSmall := slices.Clone(w.conflictKeys), len(mutations) <= MaxSmallKeyCount
-	isWholeSet := !isSmall && (len(w.conflictKeys) > 1 || len(mutations) > maxRequestKeyCount)
+	isWholeSet := !isSmall && (w.needsWholeSet || len(w.conflictKeys) > 1 || len(mutations) > maxRequestKeyCount)
 	if isSmall || isWholeSet {
 		for _, mutation := range mutations {
 			keys = append(keys, mutation.Key)
@@ -69,6 +70,12 @@ func (w *Writer) ReserveKeys(
 		request.IsOptional = append(request.IsOptional, !containsKey(w.conflictKeys, key))
 	}
 	return w.waitForTurn(ctx, request, attemptTTLFactor*ttl)
+}
+
+// ReserveAllKeys precedes the first attempt of a large write set with keys that is known to be contended.
+func (w *Writer) ReserveAllKeys(ctx context.Context, keys [][]byte, ttl time.Duration) error {
+	w.needsWholeSet, w.heldKeys = true, slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
+	return w.reserveWriteSet(ctx, ttl)
 }
 
 // waitForTurn repeats request until it is granted. It leaves the queue once ctx has less than attemptDuration left, and then waits for

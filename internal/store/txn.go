@@ -14,6 +14,7 @@ type txnState struct {
 	statuses            statusTable
 	resolutions         resolutionTable
 	reservations        reservation.Table
+	setQueue            reservation.SetQueue
 	commitQueues        commitQueueTable
 	ranks               reservation.RankTable
 	executor            *groupcommit.Executor

@@ -27,9 +27,10 @@ var errKeyReserved = fmt.Errorf("%w or reservation", errLockFound)
 // reserveCall is one ReserveKeys request.
 type reserveCall struct {
 	*store
-	request  *pb.ReserveKeysRequest
-	ticket   reservation.Ticket
-	deadline time.Time // Set by the first wait.
+	request   *pb.ReserveKeysRequest
+	ticket    reservation.Ticket
+	deadline  time.Time // Set by the first wait.
+	hasWaited bool      // For a key.
 }
 
 // ReserveKeys implements groupcommit.Host and serves MethodReserveKeys. The keys may lie in several ranges that the store
@@ -58,6 +59,14 @@ func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest,
 	var overlapHomeKey []byte
 	if batch.IsOverlapHomeKey(request.HomeKey) {
 		overlapHomeKey = request.HomeKey
+	}
+	if len(request.Keys) > 1 && len(request.IsOptional) == 0 && !request.SkipsBusyKeys {
+		call.deadline = time.Now().Add(maxReserveWait)
+		hasTurn, leaveQueue := s.setQueue.WaitForTurn(ctx, call.ticket, request.Keys, call.deadline)
+		defer leaveQueue()
+		if !hasTurn {
+			response.Status = pb.ReserveStatus_RESERVE_STATUS_TIMED_OUT
+		}
 	}
 	var err error
 	size := 0
@@ -149,6 +158,9 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 		}
 		if c.deadline.IsZero() {
 			c.deadline = time.Now().Add(maxReserveWait)
+		}
+		if !c.hasWaited {
+			c.hasWaited = true
 			if len(request.Keys) > reservation.MaxSmallKeyCount && len(request.IsOptional) == 0 {
 				c.acquireRemainingKeys(ctx, index)
 				continue

@@ -10,15 +10,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
-// countFailedLargeBatches runs 48 batches of 1,100 operations on shared keys, callerCount at a time, all within one timeout.
-func countFailedLargeBatches(t *testing.T, callerCount int) int64 {
-	const walletCount, operationCount, batchCount, timeout = 20_000, 1100, 48, 2 * time.Second
+// countFailedLargeBatches runs 48 batches of operationCount operations on shared keys, callerCount at a time, all within one timeout.
+func countFailedLargeBatches(t *testing.T, operationCount, callerCount int) int64 {
+	const walletCount, batchCount, timeout = 20_000, 48, 2 * time.Second
 	formatKey := func(index int) string { return fmt.Sprintf("wallet/%08d", index) }
 	var failureCount atomic.Int64
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -52,13 +51,11 @@ func countFailedLargeBatches(t *testing.T, callerCount int) int64 {
 func TestOverlappingLargeBatchesAreNoSlowerThanSequentialOnes(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	if failureCount := countFailedLargeBatches(t, 1); failureCount > 0 {
-		t.Fatalf("failure_count=%d with one caller: expected 0", failureCount)
-	}
-	knownbug.ExpectFailure(t, "overlapping large batches collapse", func() error {
-		if failureCount := countFailedLargeBatches(t, 48); failureCount > 0 {
-			return fmt.Errorf("failure_count=%d with 48 callers: expected 0", failureCount)
+	for _, operationCount := range []int{1000, 1100} { // The first goes to a home, and the second runs as a transaction.
+		for _, callerCount := range []int{1, 48} {
+			if failureCount := countFailedLargeBatches(t, operationCount, callerCount); failureCount > 0 {
+				t.Errorf("failure_count=%d with operation_count=%d and caller_count=%d: expected 0", failureCount, operationCount, callerCount)
+			}
 		}
-		return nil
-	})
+	}
 }

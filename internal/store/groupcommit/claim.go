@@ -20,6 +20,8 @@ const (
 	// maxLatencyFactor bounds, in lock times, the latency that the TTL follows. Homes that wait for each other do so for a
 	// part of the TTL, which would otherwise raise their latency and so the TTL.
 	maxLatencyFactor = 12
+	// maxBusyKeyCount bounds the keys for which an oversized member waits.
+	maxBusyKeyCount = 8
 )
 
 var (
@@ -146,7 +148,7 @@ func (h *home) fetchClaims(claims []*claim, terms fetchTerms) {
 	ctx := h.Host.GetCallContext()
 	if local := claims[:localCount]; len(local) > 0 {
 		exchange := prepareExchange(local)
-		h.completeClaims(local, &exchange.response, h.Host.ReserveKeys(ctx, &exchange.request, &exchange.response))
+		h.completeClaims(local, terms.oversizedMember, &exchange.response, h.Host.ReserveKeys(ctx, &exchange.request, &exchange.response))
 		h.spares.releaseExchange(exchange)
 	}
 	if remote := claims[localCount:]; len(remote) > 0 {
@@ -154,7 +156,7 @@ func (h *home) fetchClaims(claims []*claim, terms fetchTerms) {
 		defer h.spares.releaseExchange(exchange)
 		reservation.SendRequest(ctx, h.Router, &exchange.request,
 			func(start, end int, response *pb.ReserveKeysResponse, err error) {
-				h.completeClaims(remote[start:end], response, err)
+				h.completeClaims(remote[start:end], terms.oversizedMember, response, err)
 			})
 	}
 }
@@ -178,12 +180,16 @@ func checkReservation(response *pb.ReserveKeysResponse, keyCount int, err error)
 }
 
 // completeClaims records the result of a request for claims. A failure ends the attempts of the members that need them.
-func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse, err error) {
+// oversizedMember is that of fetchTerms.
+func (h *home) completeClaims(claims []*claim, oversizedMember *member, response *pb.ReserveKeysResponse, err error) {
 	hasRanks := err == nil && len(response.Keys) == len(claims)
 	err = checkReservation(response, len(claims), err)
 	var d departure
 	hasOlderMember := false // Than those for which the leader waits for the home key.
 	h.shard.mutex.Lock()
+	if oversizedMember != nil && err == nil {
+		h.limitBusyKeys(oversizedMember, response.Keys, &d)
+	}
 	for index, c := range claims {
 		if hasRanks {
 			if c.read = response.Keys[index]; !c.wasBusy {
@@ -211,6 +217,19 @@ func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse,
 		h.setPriority(&h.homeClaim, h.getGroupPriority(h.homeClaim.priority))
 	}
 	h.advanceAndUnlock(&d)
+}
+
+// limitBusyKeys detaches m, for which a request has returned reads, once over maxBusyKeyCount of its keys are busy.
+func (h *home) limitBusyKeys(m *member, reads []*pb.ReservedKey, d *departure) {
+	for _, read := range reads {
+		if read.IsBusy {
+			m.busyKeyCount++
+		}
+	}
+	if m.busyKeyCount > maxBusyKeyCount && !m.hasLeft && !m.isInGroup && h.leader != m {
+		m.setFailure(m.newContentionError(errKeyBusy))
+		h.detachMember(m, h.Ranks.GetRank(h.hash), d)
+	}
 }
 
 // acceptRead makes c ready, or requests it again if its key was busy or has to be yielded.
@@ -267,14 +286,16 @@ type fetchTerms struct {
 	priority    kv.Timestamp
 	mayRedirect bool
 	isBulk      bool
+	// oversizedMember is the member whose goroutine sends the request, if that member isOversized.
+	oversizedMember *member
 }
 
 // beginRefetch puts c in claimFetching, and returns the terms of its request.
 func (h *home) beginRefetch(c *claim, isInBulkRequest bool) fetchTerms {
 	c.state, c.priority, c.isInBulkRequest = claimFetching, h.getOldestPriority(c), isInBulkRequest
-	return fetchTerms{c.priority, !slices.ContainsFunc(h.members, func(m *member) bool {
+	return fetchTerms{priority: c.priority, isBulk: isInBulkRequest, mayRedirect: !slices.ContainsFunc(h.members, func(m *member) bool {
 		return !m.hasLeft && !m.request.MayRedirect && slices.Contains(m.claims, c)
-	}), isInBulkRequest}
+	})}
 }
 
 // hasOnlyBulkMembers reports whether every remaining member that uses c has usesBulkRequests.
@@ -320,7 +341,7 @@ func (h *home) renewClaim(r renewal) {
 	exchange.request.Keys = append(exchange.request.Keys, r.claim.key)
 	err := h.Host.ReserveKeys(h.noWaitContext, &exchange.request, &exchange.response)
 	if checkReservation(&exchange.response, 1, err) == nil {
-		h.completeClaims([]*claim{r.claim}, &exchange.response, nil)
+		h.completeClaims([]*claim{r.claim}, nil, &exchange.response, nil)
 		return
 	}
 	h.shard.mutex.Lock()

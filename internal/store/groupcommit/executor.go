@@ -12,6 +12,7 @@
 //  5. A batch waits only for older batches and for running groups, so homes do not deadlock and the oldest batch commits.
 //     It queues for its busy keys in parallel, and a home yields to it every key that is not in its running group.
 //     A batch of over maxQueuedKeyCount keys relies on timers instead, and continues as a transaction if it keeps losing.
+//     One of over batch.MaxWaitingOperationCount operations does so as soon as many of its keys are busy.
 //  6. A batch that cannot write a key stays outside the groups once its store has met that failure, and a refusal of a
 //     group is not the result of its other batches.
 package groupcommit
@@ -183,7 +184,11 @@ func (e *Executor) runAttempt(m *member) error {
 		// commit timestamp, which another request in flight would delay.
 		e.Meta.StartPrefetch()
 	}
-	h.fetchClaims(unread, fetchTerms{m.priority, m.request.MayRedirect, m.usesBulkRequests()})
+	terms := fetchTerms{priority: m.priority, mayRedirect: m.request.MayRedirect, isBulk: m.usesBulkRequests()}
+	if m.isOversized() {
+		m.busyKeyCount, terms.isBulk, terms.oversizedMember = 0, false, m
+	}
+	h.fetchClaims(unread, terms)
 	for <-m.signals == signalLead {
 		h.runGroup(m)
 	}

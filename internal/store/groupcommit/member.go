@@ -45,6 +45,7 @@ type member struct {
 	isBeingResolved     bool // A resolution of the id was in progress when the group was collected.
 	hasLeft             bool
 	abortCount          int
+	busyKeyCount        int   // That the requests of this attempt have skipped, if isOversized.
 	bypassCount         int   // The groups that have consumed its claims while it waited for others.
 	reservesBlindWrites bool  // In this attempt.
 	readsRows           bool  // A row of a sequenced insert may exist or be locked.
@@ -108,6 +109,11 @@ func (m *member) isExpired(now time.Time) bool { return !now.Before(m.deadline) 
 
 func (m *member) isLarge() bool { return len(m.Keys) > reservation.MaxSmallKeyCount }
 
+// isOversized reports whether m leaves its home instead of waiting for many keys.
+func (m *member) isOversized() bool {
+	return len(m.request.Operations) > batch.MaxWaitingOperationCount
+}
+
 // usesBulkRequests is false after a loss at an overlap home. A request that its members share then needs the priority of the
 // oldest: with a younger one, it can wait for a transaction that waits for the home's other claims.
 func (m *member) usesBulkRequests() bool {
@@ -119,12 +125,16 @@ func (m *member) usesBulkRequests() bool {
 // unless it has over maxQueuedKeyCount keys.
 func (m *member) newTimeoutError(cause error) *pb.Error {
 	keepsWaiting := m.isBehindOlderBatch && !m.usesBulkRequests() || m.isBehindOlderMember
-	if m.isLarge() && m.hasLostToOthers && !keepsWaiting && m.request.Priority != 0 {
-		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch_id=%d has too many contended keys for a group: %v",
-			m.request.BatchId, cause)
+	if m.isLarge() && m.hasLostToOthers && !keepsWaiting && (m.request.Priority != 0 || m.isOversized()) {
+		return m.newContentionError(cause)
 	}
 	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d timed out after %d aborts: %v",
 		m.request.BatchId, m.abortCount, cause)
+}
+
+// newContentionError makes the client run m as a transaction.
+func (m *member) newContentionError(cause error) *pb.Error {
+	return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch_id=%d has too many contended keys for a group: %v", m.request.BatchId, cause)
 }
 
 // needsReservation reports whether m waits for the claim of m.Keys[index].

@@ -48,6 +48,7 @@ func (c *Coordinator) CommitForExternalCaller(ctx context.Context, prewrite Prew
 	var committedKeys indexSpan
 	err := removeUnknownCode(c.sendPrewrites(ctx, &state.prewriteState, state.unlocked))
 	if err == nil {
+		prewrite.announceCommit()
 		commitTS, committedKeys, err = c.decideTransaction(ctx, &state.prewriteState, lockedKeys)
 	}
 	if err != nil && state.mayHaveCommitted {
@@ -59,6 +60,12 @@ func (c *Coordinator) CommitForExternalCaller(ctx context.Context, prewrite Prew
 	c.ResolveLocksInBackground(state.StartTS, commitTS, lockedKeys[:committedKeys.start])
 	c.ResolveLocksInBackground(state.StartTS, commitTS, lockedKeys[committedKeys.end:])
 	return commitTS, nil
+}
+
+func (p *Prewrite) announceCommit() {
+	if p.BeforeCommit != nil {
+		p.BeforeCommit()
+	}
 }
 
 // CommitExternalKeys commits the prewritten keys and returns the timestamp that the primary has recorded. If keys

@@ -91,6 +91,7 @@ func (c *Coordinator) tryOnePhaseCommit(ctx context.Context, state *commitState)
 	request := call.Request.(*pb.PrewriteRequest)
 	// The locks of CommitForExternalCaller are leader-timed only here, where none is replicated without its commit.
 	request.IsExternal, request.IsLeaderTimed = !state.IsLeaderTimed, true
+	state.announceCommit()
 	switch err := c.sendOnePhaseCommit(ctx, route, transport.MethodCommitOnePhase, call.Request, call.Response); {
 	case err == nil && call.Response.(*pb.PrewriteResponse).CommitTs > state.StartTS:
 	case err == nil || routing.MayHaveApplied(err):

@@ -24,8 +24,10 @@ type Prewrite struct {
 	IsFirstStep      bool
 	IsLeaderTimed    bool
 	IsLarge          bool
-	isDryRun         bool
-	isRestore        bool
+	// BeforeCommit, if not nil, precedes each request of CommitForExternalCaller after which the end of ctx leaves an unknown outcome.
+	BeforeCommit func()
+	isDryRun     bool
+	isRestore    bool
 }
 
 // prewriteState records what the requests of a Prewrite did.

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -91,7 +90,7 @@ func TestFullStreamAnswersAOnePhaseCommit(t *testing.T) {
 	if err := commitOnStream(t, 1); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.ExpectFailure(t, "a full stream evicts a one-phase commit", func() error {
-		return commitOnStream(t, maxPendingSize/commandOverhead)
-	})
+	if err := commitOnStream(t, maxPendingSize/commandOverhead); err != nil {
+		t.Fatal(err)
+	}
 }

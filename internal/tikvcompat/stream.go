@@ -34,6 +34,10 @@ const (
 	maxResponseSize  = 1 << 20 // A message takes no further response beyond this size.
 )
 
+// preventEvictionKey is the context key of a func() after which a full stream no longer cancels the command. A one-phase prewrite calls
+// it before it commits. Until then its cancellation is a definite failure.
+type preventEvictionKey struct{}
+
 // streamCommand is one entry of a BatchCommands stream.
 type streamCommand struct {
 	id       uint64
@@ -156,6 +160,16 @@ func (c *commandStream) startCommand(command *streamCommand, messageCharge *admi
 	if command.request.GetCommit() == nil { // A cancelled commit would fail the stream (invariant 2).
 		element = c.evictable.PushBack(command)
 	}
+	preventEviction := func() {
+		if element != nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.evictable.Remove(element)
+		}
+	}
+	if command.request.GetPrewrite().GetTryOnePc() {
+		ctx = context.WithValue(ctx, preventEvictionKey{}, preventEviction)
+	}
 	messageCharge.AddReference()
 	c.workers.Go(func() {
 		defer cancel()
@@ -163,11 +177,7 @@ func (c *commandStream) startCommand(command *streamCommand, messageCharge *admi
 		command.response, err = c.service.executeCommand(ctx, command.request)
 		command.request = nil
 		messageCharge.ReleaseReference()
-		if element != nil {
-			c.mutex.Lock()
-			c.evictable.Remove(element)
-			c.mutex.Unlock()
-		}
+		preventEviction()
 		if command.response.Size() < commandOverhead { // An error holds no rows, and must not wait for earlier responses.
 			command.charge.Release()
 		}

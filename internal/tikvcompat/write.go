@@ -86,6 +86,7 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 			lockTTL = s.keepUploadAlive(ctx, request, lockTTL)
 		}
 		prewrite := coordinator.Prewrite{StartTS: request.StartVersion, PrimaryKey: request.PrimaryLock, LockTTL: lockTTL, IsLarge: isLarge}
+		prewrite.BeforeCommit, _ = ctx.Value(preventEvictionKey{}).(func())
 		if !isOnePhaseRequest(request, mutations) {
 			_, err = s.Cluster.Coordinator.PrewriteKeys(ctx, prewrite, mutations)
 		} else if commitTS, err = s.Cluster.Coordinator.CommitForExternalCaller(ctx, prewrite, mutations); isUnknownOutcome(err) {

@@ -30,7 +30,7 @@ const (
 type Coordinator struct {
 	router        *routing.Router
 	meta          *metaclient.Client
-	commitLatency atomic.Int64 // Moving average for small transactions, in nanoseconds.
+	commitLatency latencyAverage
 	keepAlives    keepAliveSet
 	resolver      lockResolver
 	outcomeRanges keyedSemaphore[uint64]
@@ -38,6 +38,7 @@ type Coordinator struct {
 	outcomeKeys   keyedSemaphore[string]
 	bulkDeletes   bulkDeleteHistory
 
+	storeLatencies [256]latencyAverage  // By a hash of the node id. See getStoreLatency.
 	onePhaseCount  atomic.Int32         // The attempts in progress, from their first prewrite on.
 	commitProgress [1024]commitProgress // By a hash of the range id.
 

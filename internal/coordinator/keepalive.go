@@ -12,39 +12,13 @@ import (
 )
 
 const (
-	minimumLockTTL   = 40 * time.Millisecond
-	maximumLockTTL   = 3 * time.Second
-	latencyTTLFactor = 4                      // Lock TTL as a multiple of the recent commit latency.
-	largeLockTTL     = 500 * time.Millisecond // Added for a large transaction.
-	lockTTLPerKey    = 20 * time.Microsecond
-	largeKeyCount    = 1024 // A transaction is large beyond this count, or beyond the size of one request.
-	maxRetryFactor   = 8
-	keepAlivePeriod  = 5 * time.Millisecond // Resolution of the shared timer.
+	keepAlivePeriod = 5 * time.Millisecond // Resolution of the shared timer.
 
 	// The interval between keep-alives starts at a third of the prewrite's TTL. A shorter one grows to
 	// slowKeepAliveInterval, which bounds the load during a stall. A longer one does not grow, because keep-alives are
 	// not replicated: a new leader knows only the prewrite's TTL.
 	slowKeepAliveInterval = 100 * time.Millisecond
 )
-
-// computeLockTTL returns a TTL that a healthy transaction rarely reaches, and that an orphaned lock soon does.
-func (c *Coordinator) computeLockTTL(keyCount int, isLarge bool, attemptCount int) time.Duration {
-	// A commit takes at least two requests, each as slow as a timestamp. That estimate serves until one has finished.
-	latency := max(time.Duration(c.commitLatency.Load()), 2*c.meta.GetRoundTripTime())
-	ttl := max(latencyTTLFactor*latency, minimumLockTTL) + time.Duration(keyCount)*lockTTLPerKey
-	if isLarge {
-		ttl += largeLockTTL
-	}
-	return min(ttl*time.Duration(min(1+max(attemptCount, 0), maxRetryFactor)), maximumLockTTL)
-}
-
-// recordCommitLatency bounds sample, so that one failover does not lengthen the TTL of later transactions much.
-// A concurrent update may be lost, which only drops a sample.
-func (c *Coordinator) recordCommitLatency(sample time.Duration) {
-	average := c.commitLatency.Load()
-	bounded := min(int64(sample), 4*average+int64(minimumLockTTL))
-	c.commitLatency.Store(average + (bounded-average)/16)
-}
 
 // keepAlive is a running transaction. The fields after isPrimaryLocked belong to the keepAliveSet's mutex.
 type keepAlive struct {

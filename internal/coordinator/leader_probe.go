@@ -78,7 +78,7 @@ func (c *Coordinator) ConfirmLeader(ctx context.Context, primaryKey []byte, issu
 
 // isRecentlyConfirmed reports whether the stores of route have had a quorum within the lock TTL, which is a few commit latencies.
 func (c *Coordinator) isRecentlyConfirmed(route *routing.Route) bool {
-	return route.HasRecentQuorum(c.computeLockTTL(0, false, 0))
+	return route.HasRecentQuorum(c.computeLockTTL(nil, 0, false, 0))
 }
 
 // commitProgress tracks the one-phase commits that are in flight to one range.

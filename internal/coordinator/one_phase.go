@@ -101,10 +101,11 @@ func (c *Coordinator) tryOnePhaseCommit(ctx context.Context, state *commitState)
 		kv.HasCode(err, pb.Code_CODE_KEY_LOCKED) && kv.ConvertError(err).Timestamp == state.StartTS: // A repeated external request has prewritten it.
 		return 0, nil
 	default:
+		c.recordCommitResult(route, time.Since(state.keepAlive.startTime), state.LockTTL, err)
 		return 0, err
 	}
 	commitTS := call.Response.(*pb.PrewriteResponse).CommitTs
-	c.recordCommitLatency(time.Since(state.keepAlive.startTime))
+	c.recordCommitResult(route, time.Since(state.keepAlive.startTime), state.LockTTL, nil)
 	state.blindWrites.recordCommit()
 	c.ResolveLocksInBackground(state.StartTS, commitTS, appendLockedKeys(make([][]byte, 0, len(secondaries)), secondaries))
 	return commitTS, nil

@@ -42,7 +42,7 @@ type OperationsTransaction struct {
 
 // CanCommitOperations reports whether CommitOperations may be used for a primary key in route.
 func (c *Coordinator) CanCommitOperations(route *routing.Route) bool {
-	return c.canCommitInOnePhase(route, c.computeLockTTL(0, false, 0))
+	return c.canCommitInOnePhase(route, c.computeLockTTL(route, 0, false, 0))
 }
 
 // WaitForCommitProgress returns once the leader of key has responded to this coordinator's one-phase commits again, or they have ended,
@@ -50,7 +50,8 @@ func (c *Coordinator) CanCommitOperations(route *routing.Route) bool {
 func (c *Coordinator) WaitForCommitProgress(ctx context.Context, key []byte) error {
 	const pollsPerLockTTL = 8
 	for {
-		route, lockTTL := c.router.GetCachedRoute(key), c.computeLockTTL(0, false, 0)
+		route := c.router.GetCachedRoute(key)
+		lockTTL := c.computeLockTTL(route, 0, false, 0)
 		if route == nil || route.HasFailed() || c.getCommitProgress(route).isResponsive(lockTTL) {
 			return nil
 		}
@@ -68,8 +69,9 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 	if t.Priority != 0 {
 		attemptCount = retryAttemptCount
 	}
-	startTime, lockTTLMS := time.Now(), kv.ConvertToMilliseconds(c.computeLockTTL(0, false, attemptCount))
 	secondaries, primary := t.Ranges[:len(t.Ranges)-1], &t.Ranges[len(t.Ranges)-1]
+	startTime, lockTTL := time.Now(), c.computeLockTTL(primary.Route, 0, false, attemptCount)
+	lockTTLMS := kv.ConvertToMilliseconds(lockTTL)
 	for index := range t.Ranges {
 		request := &t.Ranges[index].Request
 		request.StartTs, request.PrimaryKey, request.LockTtlMs = t.StartTS, t.PrimaryKey, lockTTLMS
@@ -100,7 +102,7 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 	case err == nil && primary.Response.FailedOperation != nil:
 	case err == nil && primary.Response.CommitTs > t.StartTS:
 		commitTS = primary.Response.CommitTs
-		c.recordCommitLatency(time.Since(startTime))
+		c.recordCommitResult(primary.Route, time.Since(startTime), lockTTL, nil)
 	case err == nil || routing.MayHaveApplied(err):
 		primary.IsEvaluated = false
 		releaseHold, primaryKey := t.HoldStartTS(t.StartTS), bytes.Clone(t.PrimaryKey)
@@ -110,6 +112,8 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 			return 0, err
 		}
 		releaseHold()
+	default:
+		c.recordCommitResult(primary.Route, time.Since(startTime), lockTTL, err)
 	}
 	if commitTS != 0 && GetCrashPoint(ctx) == CrashAfterPrimaryCommit {
 		t.ReleaseHold = t.HoldStartTS(t.StartTS)
@@ -130,7 +134,7 @@ func (c *Coordinator) abortOperations(ctx context.Context, startTS kv.Timestamp,
 		c.ResolveLocksInBackground(startTS, 0, lockedKeys)
 		return
 	}
-	c.rollBackLocks(ctx, startTS, lockedKeys, c.computeLockTTL(0, false, retryAttemptCount))
+	c.rollBackLocks(ctx, startTS, lockedKeys, c.computeLockTTL(nil, 0, false, retryAttemptCount))
 }
 
 // prewriteOperations sends the requests of ranges in parallel. It returns copies of the keys that they have locked, in ascending

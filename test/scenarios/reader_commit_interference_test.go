@@ -75,6 +75,41 @@ func TestReaderAbortsFewCommitsOfAWriterWithASlowLink(t *testing.T) {
 	}
 }
 
+// Most commits of the client are fast, so their average says nothing about the slow link.
+func TestWriterRollsBackFewCommitsOfAWriterWithASlowLink(t *testing.T) {
+	t.Parallel()
+	const commitCount, maxRollbackCount = 10, 2
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		leader, link := splitOverTwoLeaders(s), simnet.Link{Latency: 40 * time.Millisecond}
+		otherClient, err := s.NewClient(s.Context, "other-client")
+		s.Require(err)
+		s.Network.SetLink(scenario.ClientHost, leader.Name, link)
+		s.Network.SetLink(leader.Name, scenario.ClientHost, link)
+		rollbackCount := 0
+		for range commitCount {
+			for range 32 {
+				s.SetValues("old", "y")
+			}
+			otherResult := make(chan error, 1)
+			time.AfterFunc(20*time.Millisecond, func() {
+				_, err := otherClient.RunTransaction(s.Context, func(transaction *client.Transaction) error {
+					return transaction.SetValue([]byte("z"), []byte("old"))
+				})
+				otherResult <- err
+			})
+			if _, err := beginWriteOfTwoKeys(s, "a", "z").Commit(s.Context); errors.Is(err, client.ErrConflict) {
+				rollbackCount++
+			} else {
+				s.Require(err)
+			}
+			s.Require(<-otherResult)
+		}
+		if rollbackCount > maxRollbackCount {
+			s.T.Fatalf("rollback_count=%d of commit_count=%d: expected at most %d", rollbackCount, commitCount, maxRollbackCount)
+		}
+	})
+}
+
 // measureReadsBesideCommitsWithoutMeta commits 16 transactions after meta has lost its majority. It returns the time in which an open
 // snapshot then reads their secondary keys concurrently.
 func measureReadsBesideCommitsWithoutMeta(t *testing.T, isPrimaryKeyShared bool) (readDuration time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -27,6 +28,8 @@ const (
 type readLimiter struct {
 	slots        *semaphore.Weighted
 	waitingCount atomic.Int64
+	// readTime is a moving average of the reads that have waited for their slots, in nanoseconds.
+	readTime atomic.Int64
 }
 
 func newReadLimiter(slotCount int64) *readLimiter {
@@ -37,6 +40,12 @@ func (l *readLimiter) acquireSlot() {
 	l.waitingCount.Add(1)
 	defer l.waitingCount.Add(-1)
 	_ = l.slots.Acquire(context.Background(), 1) // Only the end of the context is an error.
+}
+
+// recordRead follows a read that has begun at startTime. A concurrent update may be lost, which only drops a sample.
+func (l *readLimiter) recordRead(startTime time.Time) {
+	average := l.readTime.Load()
+	l.readTime.Store(average + (int64(time.Since(startTime))-average)/16)
 }
 
 // limitedFS bounds the threads that open and read tables.
@@ -82,6 +91,7 @@ func (f *limitedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 			return len(buffer), nil
 		}
 		f.reads.acquireSlot()
+		defer f.reads.recordRead(time.Now())
 	}
 	defer f.reads.slots.Release(1)
 	return f.File.ReadAt(buffer, offset)
@@ -95,3 +105,14 @@ func (f *limitedFile) readFromPageCache(buffer []byte, offset int64) bool {
 
 // GetWaitingReadCount returns the number of block reads that wait for MaxRandomReadCount others. It is cheap.
 func (d *DB) GetWaitingReadCount() int64 { return d.limitedFS.randomReads.waitingCount.Load() }
+
+// EstimateReadTime returns how long a new block read would wait for its slot, and then for the disk. Both are 0 unless
+// GetWaitingReadCount is positive. It is cheap.
+func (d *DB) EstimateReadTime() (queueTime, diskTime time.Duration) {
+	waitingCount := d.GetWaitingReadCount()
+	if waitingCount == 0 {
+		return 0, 0
+	}
+	diskTime = time.Duration(d.limitedFS.randomReads.readTime.Load())
+	return diskTime * time.Duration(waitingCount) / MaxRandomReadCount, diskTime
+}

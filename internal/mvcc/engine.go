@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -329,6 +330,11 @@ func (e *Engine) GetUnwrittenSize() int64 {
 
 // GetWaitingReadCount calls engine.DB.GetWaitingReadCount.
 func (e *Engine) GetWaitingReadCount() int64 { return e.db.GetWaitingReadCount() }
+
+// EstimateReadTime calls engine.DB.EstimateReadTime.
+func (e *Engine) EstimateReadTime() (queueTime, diskTime time.Duration) {
+	return e.db.EstimateReadTime()
+}
 
 // IsBacklogged reports whether flushes or compactions lag so much that new transactions should be refused.
 // It is cheap.

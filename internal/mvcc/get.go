@@ -194,6 +194,12 @@ func (r *Range) GetCachedValue(key []byte, readTS kv.Timestamp, buffer []byte) (
 	return newest.value, newest.hasValue, true
 }
 
+// IsVersionCached reports whether the newest version of key is known without Pebble.
+func (r *Range) IsVersionCached(key []byte) bool {
+	_, isHit, _ := r.engine.cache.getVersion(&cacheKey{key, hashKey(key), r.generation.Load()}, nil)
+	return isHit
+}
+
 // LatestValue is the newest committed value of a key.
 type LatestValue struct {
 	Value    []byte

@@ -111,6 +111,9 @@ func (s *store) servePacedBatch(ctx context.Context, request *pb.ExecuteBatchReq
 			return err
 		}
 	}
+	if err := s.checkDiskQueueForBatch(ctx, request.Operations); err != nil {
+		return err
+	}
 	return s.executor.ExecuteBatch(ctx, request, response)
 }
 

@@ -80,7 +80,7 @@ func (s *store) serveGet(
 	if err := validateKeys(request.Keys); err != nil {
 		return err
 	}
-	if err := s.checkDiskQueue(); err != nil {
+	if err := s.checkDiskQueue(ctx); err != nil {
 		return err
 	}
 	isPaced := s.isPacedGet(request)

@@ -115,6 +115,11 @@ func (s *store) executeOperations(
 	if len(s.writePauses.listPauses()) > 0 || slices.ContainsFunc(c.keys, c.isKeyHot) {
 		return errKeyContended
 	}
+	if request.IsFirstStep {
+		if err := s.checkDiskQueueForBatch(ctx, request.Operations); err != nil {
+			return err
+		}
+	}
 	if c.queuedIndex >= 0 {
 		err = c.commitInQueue(ctx)
 	} else {

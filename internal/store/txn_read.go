@@ -9,16 +9,6 @@ import (
 	"github.com/perkv/perkv/internal/transport"
 )
 
-// checkDiskQueue rejects a read that the version cache cannot answer while half as many reads wait for the disk as the store
-// admits requests. They would otherwise take the other half too, and the store would reject cached reads and writes.
-func (s *store) checkDiskQueue() error {
-	if count := s.engine.GetWaitingReadCount(); count >= int64(s.listener.GetMaxPendingCount()/2) {
-		return kv.NewQueueFullError("%d reads wait for the disk of store %s: retry with backoff, or add stores or memory",
-			count, s.config.AdvertiseAddress)
-	}
-	return nil
-}
-
 // readWithinMemory repeats read, with more memory each time, until its page fits. read discards a page that does not.
 func readWithinMemory(ctx context.Context, memory *transport.ReplyMemory, options mvcc.ReadOptions,
 	read func(mvcc.ReadOptions) ([]*mvcc.Lock, error),

@@ -19,7 +19,7 @@ func (s *store) serveScan(
 	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
 		return nil
 	}
-	if err := s.checkDiskQueue(); err != nil {
+	if err := s.checkDiskQueue(ctx); err != nil {
 		return err
 	}
 	if isPacedScan(request) {

@@ -11,6 +11,6 @@
   needed a view that outlived a confirmation. It now excludes suspensions for that round trip, and so does the removal check.
 - **Cost:** a load can wait for one confirmation of those reports. A request whose evaluation outlasts the gap between two loads is still repeated.
 - **What a tester found:** the queue had no bound, so after an overload it loaded abandoned rows for 17 to over 40 s. A load now waits at most 3 s. While 128 callers with
-  deadlines of 1 s or less keep overloading one range, it still serves mostly those that have left, where the earlier race let some succeed. That needs deadlines in requests.
-- **Tests:** `TestQueueOfAbandonedLoadsDrainsWithinSeconds`, `TestRangeSplitsBySizeDuringLoads`, `TestRequestedSplitPrecedesQueuedLoads`, `TestConcurrentLoadsRunInArrivalOrder`,
+  deadlines of 1 s or less kept overloading one range, it still served mostly those that had left. A load now leaves the queue at [its deadline](../deadlines.md), and one whose turn has begun is finished.
+- **Tests:** `TestQueueOfAbandonedLoadsDrainsWithinSeconds`, `TestOverloadedRangeLoadsRowsOfCallersThatStillWait`, `TestRangeSplitsBySizeDuringLoads`, `TestRequestedSplitPrecedesQueuedLoads`, `TestConcurrentLoadsRunInArrivalOrder`,
   `TestSafePointAdvancesDuringLoads`.

@@ -102,8 +102,12 @@ func (r *Route) inheritLeader(previous *Route) {
 // IsFailing reports whether attempts have gone around the replicas twice since the last success.
 func (r *Route) IsFailing() bool { return int(r.failureCount.Load()) >= 2*len(r.replicas) }
 
-// HasFailed reports whether the last attempt found no leader.
-func (r *Route) HasFailed() bool { return r.failureCount.Load() > 0 }
+// HasFailed reports whether the last attempt found no leader, or the next one would find a store that is known to be silent. A
+// transaction that learned so from its own attempt would have to roll back its locks in other ranges.
+func (r *Route) HasFailed() bool {
+	endpoint := r.target.Load().endpoint.Load()
+	return r.failureCount.Load() > 0 || endpoint != nil && endpoint.peer.IsSilent()
+}
 
 // MayRefusePrewrite reports whether the last attempt found no leader, or the last prewrite was refused.
 func (r *Route) MayRefusePrewrite() bool { return r.HasFailed() || r.isRefusing.Load() }

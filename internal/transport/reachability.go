@@ -48,6 +48,12 @@ func (p *Peer) CheckReachable() error {
 	return p.checkSilence()
 }
 
+// IsSilent reports whether CheckReachable would fail. It starts no connection.
+func (p *Peer) IsSilent() bool {
+	failure := p.failure.Load()
+	return failure != nil && failure.isSilence && !p.IsProxied()
+}
+
 func (p *Peer) checkSilence() error {
 	failure := p.failure.Load()
 	if failure == nil || !failure.isSilence {

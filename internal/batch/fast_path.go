@@ -14,8 +14,8 @@ import (
 )
 
 // On the fast path, the client coordinates a small batch with at most one hot key: the leader of each range evaluates that range's
-// operations while it locks their keys. That saves a round trip, a command and all requests between stores. Any contention or
-// failure makes the batch fall back to its home. See journal/fast-path.md.
+// operations while it locks their keys. That saves a round trip, a command and all requests between stores. A conflict or a
+// failed operation makes the batch fall back to its home. See journal/fast-path.md.
 
 // Limits of a batch that takes the fast path or shares a home. A larger one gains little.
 const (
@@ -38,6 +38,9 @@ var errStaleRoute = errors.New("a route of the batch is stale")
 
 // errQueuedKeyBusy ends an attempt without effect whose round has not got its key. A group would wait for the same key.
 var errQueuedKeyBusy = kv.NewError(pb.Code_CODE_NOT_SENT, "the attempt had no effect: other writers occupy the queued key of the batch")
+
+// errLocksExpired ends an attempt without effect that another writer has rolled back.
+var errLocksExpired = kv.NewError(pb.Code_CODE_NOT_SENT, "the attempt had no effect: its locks have expired")
 
 // IsStaleRoute reports whether a store has redirected a request with err.
 func IsStaleRoute(err error) bool {
@@ -176,8 +179,8 @@ func (s *Sender) mayUseFastPath(request *pb.ExecuteBatchRequest) bool {
 // SendOnFastPath tries the non-empty request.Operations, and sets request.BatchId. Its results are those of SendBatch, or ErrFallback,
 // or a transient error without effect, after which the next attempt may take the fast path again.
 //
-// Only a conflict or a failed operation sends the batch of a hot key to its home. After a stall or a change of leader, all of its batches
-// would otherwise go there. Their groups wait for the slowest of all stores, stop the rounds meanwhile, and so cause further fallbacks.
+// Only a conflict or a failed operation sends a batch to its home. After a stall or a change of leader, the whole backlog would otherwise
+// go there. Groups cost more, wait for the slowest of all stores, stop a hot key's rounds meanwhile, and so cause further fallbacks.
 func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
 	if !s.mayUseFastPath(request) {
 		return ErrFallback
@@ -187,7 +190,7 @@ func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchReq
 			return err
 		}
 	}
-	return selectNextPath(request, errStaleRoute)
+	return convertDelay(errStaleRoute)
 }
 
 // IsDelay reports whether err, which has ended an attempt without effect, says nothing against another attempt on the same path.
@@ -195,13 +198,13 @@ func IsDelay(err error) bool {
 	return routing.IsTransient(err) || kv.HasCode(err, pb.Code_CODE_KEY_LOCKED) || kv.HasCode(err, pb.Code_CODE_ROLLED_BACK)
 }
 
-// selectNextPath returns the result of SendOnFastPath after a delay with cause. A leader reports CODE_KEY_LOCKED only for a hot key.
-func selectNextPath(request *pb.ExecuteBatchRequest, cause error) error {
+// convertDelay returns the result of SendOnFastPath after a delay with cause. A leader reports CODE_KEY_LOCKED only for a hot key.
+func convertDelay(cause error) error {
 	switch {
 	case kv.HasCode(cause, pb.Code_CODE_KEY_LOCKED):
 		return errQueuedKeyBusy
-	case request.HomeRank == 0:
-		return ErrFallback
+	case kv.HasCode(cause, pb.Code_CODE_ROLLED_BACK):
+		return errLocksExpired
 	case kv.HasCode(cause, pb.Code_CODE_OVERLOADED):
 		return cause
 	}
@@ -220,7 +223,7 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 		}
 	}
 	a := s.newFastAttempt(request.Operations, busiestKey, isHot)
-	if a == nil && isHot && s.hasDelayedRange(request.Operations, busiestKey) {
+	if a == nil && s.hasDelayedRange(request.Operations, busiestKey) {
 		return errStaleRoute
 	} else if a == nil {
 		return ErrFallback
@@ -251,12 +254,10 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case kv.HasCode(err, pb.Code_CODE_OVERLOADED) && !kv.ConvertError(err).IsQueueFull:
-		return routing.AttributeError(err, a.findFailedRoute())
 	case IsStaleRoute(err):
 		return errStaleRoute
 	case err != nil && IsDelay(err):
-		return selectNextPath(request, err)
+		return routing.AttributeError(convertDelay(err), a.findFailedRoute())
 	}
 	if a.Priority == 0 { // A retry may have met the locks of an attempt whose reply was lost.
 		recordWaste(true)

@@ -52,7 +52,7 @@ func (c *inFlightCounts) getCounter(rangeID kv.RangeID) *inFlightCounter {
 
 type inFlightCounter struct {
 	atomic.Int32
-	progressTime atomic.Int64 // When a batch last finished, or started on an idle range, in Unix nanoseconds.
+	progressTime atomic.Int64 // When a batch last got its result, or started on an idle range, in Unix nanoseconds.
 }
 
 func (c *inFlightCounter) startBatch() {
@@ -61,9 +61,10 @@ func (c *inFlightCounter) startBatch() {
 	}
 }
 
-func (c *inFlightCounter) finishBatch() {
-	c.Add(-1)
-	c.progressTime.Store(time.Now().UnixNano())
+func (c *inFlightCounter) finishBatch(hasResult bool) {
+	if c.Add(-1); hasResult {
+		c.progressTime.Store(time.Now().UnixNano())
+	}
 }
 
 // isBusy reports whether shared homes are faster than the fast path. Batches also accumulate while they wait for a failed store that

@@ -27,7 +27,7 @@ func (f *fixture) limitClient() *admission.Limiter {
 	}
 	go func() {
 		for retry.Sleep(f.ctx, 10*time.Millisecond) == nil {
-			callLimiter.RecordRejection()
+			callLimiter.RecordRejection(1)
 		}
 	}()
 	time.Sleep(2 * time.Second)

@@ -23,6 +23,8 @@ const (
 	// A call joins the queue only with a multiple of its predicted time left. A backlog drains faster than the throughput before it
 	// predicts, since that was the offered load.
 	burstMargin, standingMargin = 1.5, 2.0
+	// maxAttemptTime is the time that a call may need in an overloaded cluster. See hasWaitedTooLong.
+	maxAttemptTime = time.Second
 	// admissionUnit counts one admission of new work in Limiter.counts.
 	admissionUnit = 1 << 32
 )
@@ -50,12 +52,11 @@ type Limiter struct {
 
 	isControlling atomic.Bool
 	// The controller sets these.
-	limit               atomic.Int64
-	ceiling             atomic.Int64 // A second limit, which follows the calls in flight. See minCeiling.
-	maxWaiterCount      atomic.Int64
-	isMinorityCongested atomic.Bool  // See loadSample.
-	throughput          atomic.Int64 // Successes per second, or 0 while the controller does not run.
-	startInterval       atomic.Int64 // Mean nanoseconds between two admissions.
+	limit          atomic.Int64
+	ceiling        atomic.Int64 // A second limit, which follows the calls in flight. See minCeiling.
+	maxWaiterCount atomic.Int64
+	throughput     atomic.Int64 // Successes per second, or 0 while the controller does not run.
+	startInterval  atomic.Int64 // Mean nanoseconds between two admissions.
 
 	waiterCount    atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
 	excludedCount  atomic.Int64  // Of the calls in flight. See Exclusion.
@@ -63,9 +64,10 @@ type Limiter struct {
 	failureCount   atomic.Int64  // Since the last sample. See RecordFailure.
 	limitRequests  chan struct{} // Makes the controller set a first limit.
 
-	lateCount      atomic.Int64 // See loadSample.
-	rejectionDelay rejectionDelay
-	retryBudgets   retryBudgetTable
+	lateCount       atomic.Int64 // See loadSample.
+	rejectionDelay  rejectionDelay
+	rejectingStores recentStoreSet
+	retryBudgets    retryBudgetTable
 
 	_ [64]byte // counts changes with every call.
 	// counts holds the calls in flight in its low 32 bits, and the admissions so far, which wrap, in its high bits.
@@ -121,15 +123,18 @@ func (l *Limiter) TryAdmitCall() bool {
 
 // AdmitCall waits until new work may start. After a nil error the caller must call FinishCall.
 func (l *Limiter) AdmitCall(ctx context.Context) error {
-	switch {
-	case l.TryAdmitCall():
+	if l.TryAdmitCall() {
+		return nil
+	}
+	switch startTime := time.Now(); {
 	case l.isQueueTooLong(ctx):
 		l.recordLateCall()
 		l.rejectionDelay.wait(ctx)
 		return ErrRejected
 	case !l.waitInQueue(ctx, &l.newQueue):
 		return retry.NewError(ctx, "wait in the client's queue", cmp.Or(l.signals.CheckOracle(), ErrRejected))
-	case !l.hasTimeFor(ctx, latencyMargin*l.getLimitedCount()): // The queue has moved more slowly than predicted.
+	case !l.hasTimeFor(ctx, latencyMargin*l.getLimitedCount()), // The queue has moved more slowly than predicted.
+		l.maxWaiterCount.Load() == standingWaiterCount && l.waiterCount.Load() > 0 && hasWaitedTooLong(ctx, startTime):
 		l.recordLateCall()
 		l.counts.Add(-admissionUnit)
 		l.FinishCall()
@@ -150,16 +155,15 @@ func (l *Limiter) FinishCall() {
 // RecordFailure precedes FinishCall if the cluster has not served the call, which then adds nothing to the throughput.
 func (l *Limiter) RecordFailure() { l.failureCount.Add(1) }
 
-// RecordRejection records that an overloaded store has rejected a request. The result is false if too few stores are overloaded for
-// a limit. In a large cluster, only the next sample can tell that.
-func (l *Limiter) RecordRejection() (isPaced bool) {
+// RecordRejection records that the overloaded store with storeID has rejected a request. In a large cluster, only the next sample
+// can tell whether enough stores are overloaded for a limit.
+func (l *Limiter) RecordRejection(storeID kv.NodeID) {
+	l.rejectingStores.addStore(storeID)
 	l.rejectionCount.Add(1)
 	l.startController()
-	isPaced = !l.isMinorityCongested.Load()
-	if isPaced && l.limit.Load() == noLimit && l.signals.GetStoreCount() <= maxSmallStoreCount {
+	if l.limit.Load() == noLimit && l.signals.GetStoreCount() <= maxSmallStoreCount {
 		syncutil.SendSignal(l.limitRequests)
 	}
-	return isPaced
 }
 
 // RecordResumption records that the wait of an excluded call has ended. If many are about to follow, it requests a limit, so that
@@ -251,6 +255,13 @@ func (l *Limiter) hasTimeFor(ctx context.Context, callCount int64) bool {
 		predictedTime = min(predictedTime, burstTime) // A short stall says nothing about the seconds that follow it.
 	}
 	return !hasDeadline || time.Until(deadline) >= predictedTime
+}
+
+// hasWaitedTooLong reports whether a call that has waited since startTime has less time left than that, and less than maxAttemptTime.
+// A queue that does not drain would otherwise start every call just before its deadline.
+func hasWaitedTooLong(ctx context.Context, startTime time.Time) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && time.Until(deadline) < min(time.Since(startTime), maxAttemptTime)
 }
 
 // waitInQueue reports whether the call was counted before ctx ended.

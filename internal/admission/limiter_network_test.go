@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/perkv/perkv/internal/kv"
 )
 
 // Calls take 60 ms whatever their number, so a limit of minLatency would lower the throughput in every interval.
@@ -63,7 +65,11 @@ func TestFewCongestedStoresAreNoSignOfOverload(t *testing.T) {
 }
 
 func TestRejectionsByOneOfManyStoresSetNoLimit(t *testing.T) {
-	for congestedCount, isLimited := range map[int64]bool{0: true, 1: false, 30: true} {
+	for _, test := range []struct {
+		congestedCount int64
+		rejectingCount kv.NodeID
+		isLimited      bool
+	}{{0, 1, false}, {1, 1, false}, {0, 30, true}, {30, 1, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			var markCount atomic.Int64
 			l := newTestLimiter()
@@ -74,12 +80,14 @@ func TestRejectionsByOneOfManyStoresSetNoLimit(t *testing.T) {
 			}
 			time.Sleep(controlInterval / 2)
 			for range 2 * releaseIntervals {
-				markCount.Add(congestedCount)
-				l.RecordRejection()
+				markCount.Add(test.congestedCount)
+				for storeID := range test.rejectingCount {
+					l.RecordRejection(storeID)
+				}
 				time.Sleep(controlInterval)
 			}
-			if limit := l.limit.Load(); limit != noLimit != isLimited {
-				t.Errorf("congested_count=%d of 60 stores: limit=%d: expected is_limited=%t", congestedCount, limit, isLimited)
+			if limit := l.limit.Load(); limit != noLimit != test.isLimited {
+				t.Errorf("%+v of 60 stores: limit=%d", test, limit)
 			}
 		})
 	}

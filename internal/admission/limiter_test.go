@@ -31,7 +31,7 @@ func runWithFullLimiter(t *testing.T, test func(t *testing.T, l *Limiter, endRef
 		defer cancel()
 		go func() {
 			for retry.Sleep(ctx, controlInterval/2) == nil {
-				l.RecordRejection()
+				l.RecordRejection(1)
 			}
 		}()
 		time.Sleep(time.Second)
@@ -202,7 +202,7 @@ func TestRefusedCallRetriesBeforeNewWork(t *testing.T) {
 		admitted := startWaiters(t, l, 1)
 		var isResumed atomic.Bool
 		go func() {
-			l.RecordRejection()
+			l.RecordRejection(1)
 			l.RequeueCall(t.Context())
 			isResumed.Store(true)
 		}()
@@ -220,7 +220,7 @@ func TestRefusalFreesNoSlotForNewWork(t *testing.T) {
 	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
 		l.FinishCall() // The calls in flight now equal the limit.
 		admitted := startWaiters(t, l, 1)
-		l.RecordRejection()
+		l.RecordRejection(1)
 		time.Sleep(2 * controlInterval) // The controller starts waiters if it finds room.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -247,7 +247,7 @@ func TestFirstRefusalOfABacklogSetsTheLimitFromTheEarlierThroughput(t *testing.T
 			_ = l.AdmitCall(t.Context()) // There is no limit yet, and the ceiling rises.
 		}
 		time.Sleep(time.Second + controlInterval/probesPerInterval/2)
-		l.RecordRejection()
+		l.RecordRejection(1)
 		synctest.Wait()
 		minimum, maximum := throughput*minLatency.Seconds(), throughput*maxLatency.Seconds()
 		if limit := float64(l.limit.Load()); limit < minimum || limit > maximum {
@@ -296,7 +296,7 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 			if delay > refusalDelay {
 				mutex.Unlock()
 				rejectionCount.Add(1)
-				l.RecordRejection()
+				l.RecordRejection(1)
 				l.RequeueCall(ctx)
 				l.RecordFailure()
 				time.Sleep(refusalDelay) // The backoff of its retries.

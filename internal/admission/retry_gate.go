@@ -8,15 +8,13 @@ import (
 )
 
 const (
-	// freeRejectionCount is the number of a call's rejections whose retries need no token if the limit paces them.
-	freeRejectionCount = 2
+	// freeRetryCount is the number of a call's retries after an overload that need no token while no other call waits for one. They
+	// keep their slot, so the limit paces them.
+	freeRetryCount = 2
 	// After those, a call waits for its store's budget only behind fewer calls than minRejectedWaiterCount, which slows a closed loop
 	// down instead of failing its calls, or than the client finishes in rejectedWaitTime.
 	minRejectedWaiterCount = 2000
 	rejectedWaitTime       = time.Second
-	// maxAttemptTime is the time that an attempt on an overloaded store or key may need. A call that has waited for less needs only
-	// as long as it has waited.
-	maxAttemptTime = time.Second
 )
 
 // Failure classifies the transient failure of an attempt.
@@ -42,9 +40,9 @@ type Retry struct {
 // RetryGate controls the retries of one request that starts new work. Every attempt counts against the limit, and needs a token of
 // the scope that has failed.
 type RetryGate struct {
-	exclusion      Exclusion
-	account        retryAccount
-	rejectionCount int
+	exclusion     Exclusion
+	account       retryAccount
+	overloadCount int // The failures other than FailureDelay.
 }
 
 // NewRetryGate returns a RetryGate for a call that l counts. The caller must close it.
@@ -53,15 +51,18 @@ func (l *Limiter) NewRetryGate() RetryGate {
 }
 
 // AdmitRetry waits until the request may be repeated or ctx ends. It returns false if the call must fail instead.
-// Only FailureRejection affects the calls of other scopes: it lowers the limit, and a retry that needs no token keeps its slot.
+// Only FailureRejection affects the calls of other scopes: it lowers the limit.
 func (g *RetryGate) AdmitRetry(ctx context.Context, next Retry) bool {
-	l, isFree, maxWaiterCount := g.exclusion.Limiter, false, burstWaiterCount
+	l, maxWaiterCount := g.exclusion.Limiter, burstWaiterCount
+	if next.Failure != FailureDelay {
+		g.overloadCount++
+	}
 	if next.Failure == FailureRejection {
-		g.rejectionCount++
-		if isFree = l.RecordRejection(); g.rejectionCount > freeRejectionCount {
-			isFree, maxWaiterCount = false, max(int(float64(l.throughput.Load())*rejectedWaitTime.Seconds()), minRejectedWaiterCount)
+		if l.RecordRejection(next.Scope.StoreID); g.overloadCount > freeRetryCount {
+			maxWaiterCount = max(int(float64(l.throughput.Load())*rejectedWaitTime.Seconds()), minRejectedWaiterCount)
 		}
 	}
+	isFree := next.Failure != FailureDelay && g.overloadCount <= freeRetryCount
 	g.account.selectBudget(next.Scope)
 	g.exclusion.SetExcluded(!isFree)
 	_ = retry.Sleep(ctx, next.Delay) // The next attempt reports the end of ctx.
@@ -98,8 +99,8 @@ func (g *RetryGate) waitForToken(ctx context.Context, maxWaiterCount int) bool {
 		g.account.close(false)
 		return false
 	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && ctx.Err() == nil && g.account.budget.scope.isOverloadScope() &&
-		time.Until(deadline) < min(time.Since(startTime), maxAttemptTime) && g.account.table.hasWaiters(g.account.budget.scope) {
+	if scope := g.account.budget.scope; ctx.Err() == nil && scope.isOverloadScope() && hasWaitedTooLong(ctx, startTime) &&
+		g.account.table.hasWaiters(scope) {
 		g.account.returnToken()
 		return false
 	}

@@ -131,6 +131,7 @@ func TestStandingQueueStartsNoCallLateInItsTimeout(t *testing.T) {
 			defer l.Close()
 			l.isControlling.Store(true) // No controller changes the state.
 			l.applyState(&controlState{limit: 1, throughput: 1000, growthTime: growthTime})
+			defer l.applyState(&controlState{})
 			l.StartCall()
 			time.AfterFunc(time.Second, func() { _ = l.AdmitCall(context.WithoutCancel(t.Context())) })
 			time.AfterFunc(1500*time.Millisecond, l.FinishCall)

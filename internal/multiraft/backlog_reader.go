@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/perkv/perkv/internal/wal"
 )
@@ -88,6 +89,10 @@ func (r *backlogReader) sendEntries(f *follower, read *wal.EntryRead) {
 		if target != f && (target.match >= entries[0].GetIndex() || target.peer.getStatus() != 0) {
 			continue
 		}
+		// The acknowledgement of the empty probe that is in flight would make Raft send the entries a second time.
+		if target.match+1 == entries[0].GetIndex() && target.isProbed() {
+			continue
+		}
 		response := message{kind: raftpb.MsgHeartbeatResp, from: target.replicaID, to: g.replicaID, term: g.term}
 		r.entries = entries
 		for previousCount := 0; len(r.entries) > 0 && len(r.entries) != previousCount; {
@@ -96,6 +101,14 @@ func (r *backlogReader) sendEntries(f *follower, read *wal.EntryRead) {
 		}
 	}
 	r.entries, r.isSending = nil, false
+}
+
+// isProbed reports whether Raft awaits the response to one append before it sends f the next.
+func (f *follower) isProbed() (isProbed bool) {
+	f.group.ensureRaft().WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbed = isProbed || replicaID == f.replicaID && progress.State == tracker.StateProbe
+	})
+	return isProbed
 }
 
 // takeEntries returns nil unless sendEntries offers the entry at low. Otherwise it returns one chunk of the entries below high,

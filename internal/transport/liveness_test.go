@@ -201,6 +201,8 @@ func TestPeriodicPongSharesTheWriteOfAReply(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			return nil
 		}})
+		// Without latency, a reader on another thread can receive the first frame of a write before the second.
+		f.network.SetDefaultLink(simnet.Link{Latency: time.Nanosecond})
 		network := &readCountingNetwork{Network: f.network.GetHost("client")}
 		peer := startPool(t, transport.PoolConfig{Network: network}).GetPeer(serverAddress, transport.LaneRequest)
 		for range callCount {

@@ -277,20 +277,33 @@ func (s *Server) waitForCluster(ctx context.Context) (state.State, error) {
 		if nodeID != 0 {
 			return initial, s.assignNodeID(nodeID, initial)
 		}
-		select {
-		case request := <-s.genesisRequests:
-			// This goroutine makes the call, because joining the cluster before the response would close the call's connection.
-			if first := request.genesis.Founders[0]; first.RegistrationToken != s.directory.GetIdentity().RegistrationToken {
-				request.result <- s.callMember(ctx, first.Address, methodCreateCluster, request.genesis, &pb.Empty{}, electionTimeout)
-				continue
-			}
+		if request := s.waitForOwnGenesis(ctx); request != nil {
 			initial := state.NewInitialState(request.genesis, multiraft.InitialIndex, multiraft.InitialTerm)
 			err := s.assignNodeID(request.genesis.Founders[0].NodeId, initial)
 			request.result <- err
 			return initial, err
+		}
+		if err := ctx.Err(); err != nil {
+			return state.State{}, err
+		}
+	}
+}
+
+// waitForOwnGenesis returns a request whose first founder is this node, or nil after probeInterval or at the end of ctx. It sends other
+// requests to their first founders itself, because joining the cluster before the response would close the call's connection.
+func (s *Server) waitForOwnGenesis(ctx context.Context) *genesisRequest {
+	for timeout := time.After(probeInterval); ; {
+		select {
+		case request := <-s.genesisRequests:
+			first := request.genesis.Founders[0]
+			if first.RegistrationToken == s.directory.GetIdentity().RegistrationToken {
+				return &request
+			}
+			request.result <- s.callMember(ctx, first.Address, methodCreateCluster, request.genesis, &pb.Empty{}, electionTimeout)
 		case <-ctx.Done():
-			return state.State{}, ctx.Err()
-		case <-time.After(probeInterval):
+			return nil
+		case <-timeout:
+			return nil
 		}
 	}
 }

@@ -10,3 +10,5 @@
   initialized" would have been wrong for the winner of the race. All other calls that can overlap a change of the epoch are retried.
 - **Cost:** if only the first founder cannot reach a member, `init` fails after 5 s instead of at once.
 - **Test:** `TestInitThatLosesRaceReportsExistingCluster`, which shows both errors without the fix.
+- **What failed:** the first version probed again at once after the response. The receiver of `Init` then joined, and returned, before the other founders,
+  and `TestRemovalThatLosesMajorityIsRefused` failed in 75 of 100 runs. The probes keep their interval.

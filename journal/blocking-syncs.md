@@ -37,3 +37,22 @@ In six other clusters, with the median rate over that of the unchanged build:
 | `SCHED_BATCH` | 1.03 | |
 | Proposals always 4 ms apart | 1.07 | Overlaps with the gain above, because it also makes syncs rarer |
 | A store's writers do not yield before a write (the four clusters above) | 1.02, from 0.92 to 1.14 | A sixth more writes |
+
+## A reader that writes its replies
+Waking a connection's writer goroutine also wakes an idle thread. In a trial, a server's reader collected the replies that it produced, and wrote them itself if they were small and no read was pending.
+Switches alternated that on running clusters, four periods of 0.4 s each. The figures are medians over the clusters, in µs for a transfer.
+
+| Load | Clusters | Stores: before, after | Meta: before, after |
+| --- | --- | --- | --- |
+| 24 saturated stores | 6 | 412, 401 | 26, 23 |
+| 3 stores at 30,000 transfers/s | 6 | 452, 451 | 57, 55 |
+| 12 stores and 12 clients at 4,800 transfers/s, with 42 writes for a transfer | 3 | 2,816, 2,789 | 342, 322 |
+
+The saturated rate rose by 1%. That does not pay for a second goroutine that may write to a socket, so it was not kept.
+
+## What stands in the way
+With the syncs above, 24 stores ran at 48,499, 50,535 and 54,690 transfers/s, alternately with 41,085, 48,307 and 48,306 of `469ac2b4`. That is 1.05 times, against a target of 1.3.
+Interactive transfers on 3 stores ran at 67,149, 69,094 and 71,848 against 57,550, 67,115 and 65,877. Both runs included [the change of the read confirmation](bugs/slow-mode.md).
+
+The target needs 30% less CPU time in all processes. Before the change, the stores' profile had sockets at 20%, the scheduler at 8%, the log at 8%, applying at 14% and scans at 5.5%, and no function outside the kernel above
+3%. Fewer socket writes did not raise the rate, because the 4,096 callers then wait for the writes. Serving the fast path a frame at a time was not built: the workers' own cost is about 2% of that profile.

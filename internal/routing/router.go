@@ -72,6 +72,7 @@ func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 		pacedRefreshQueue: make(chan *Route, refreshQueueLength),
 		lowPriorityBudget: rate.NewLimiter(lowPriorityRetryRate, lowPriorityRetryBurst),
 	}
+	pool.SetBacklogSignal(r.Limiter.IsBacklogged)
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.runRefreshLoop)
 	r.goroutines.Go(r.runPacedRefreshes)

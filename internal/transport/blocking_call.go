@@ -23,15 +23,21 @@ var errStillPending = errors.New("the call is still pending")
 // minBackloggedCallCount is more calls than a fast network holds, so they mostly wait in the queues of the two processes.
 const minBackloggedCallCount = 256
 
-// IsBacklogged reports whether the last sweep found hundreds of pending calls on a TCP connection that is not paced. A round trip of
-// the network is then a small part of their latency.
+// IsBacklogged reports whether the last sweep found a backlog on a TCP connection that is not paced: hundreds of pending calls, or the
+// signal of SetBacklogSignal. A round trip of the network is then a small part of a call's latency.
 func (p *Peer) IsBacklogged() bool { return p.isBacklogged.Load() }
+
+// SetBacklogSignal makes the sweeps poll isBacklogged, which must not block. It reports a backlog in front of the Pool, which a process
+// that lacks CPU time has in place of pending calls.
+func (p *Pool) SetBacklogSignal(isBacklogged func() bool) { p.backlogSignal.Store(&isBacklogged) }
 
 // updateLoadLocked runs in each sweep.
 func (p *Peer) updateLoadLocked() {
 	count, c := p.calls.getCount(), p.connection
 	p.isBusy.Store(count >= minBusyCallCount)
-	p.isBacklogged.Store(count >= minBackloggedCallCount && c != nil && c.abort != nil && c.queue.pacer == nil && c.getRoundTrip() > 0)
+	signal := p.pool.backlogSignal.Load()
+	hasBacklog := count >= minBackloggedCallCount || p.isSweeping && signal != nil && (*signal)()
+	p.isBacklogged.Store(hasBacklog && c != nil && c.abort != nil && c.queue.pacer == nil && c.getRoundTrip() > 0)
 }
 
 // blockingCall is one Peer.Call to a remote server.

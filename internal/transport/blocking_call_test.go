@@ -92,3 +92,17 @@ func TestPeerIsBackloggedOnlyWithManyCallsOnAFastTCPConnection(t *testing.T) {
 		requireBacklog(false, "after the calls have ended")
 	})
 }
+
+func TestPeerWithOneCallFollowsTheBacklogSignal(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		startCall(f.peer, methodBlock, nil)
+		time.Sleep(retry.MaxCancellationDelay)
+		f.peer.SetRoundTrip(100 * time.Microsecond)
+		for _, expected := range []bool{false, true, false} {
+			f.pool.SetBacklogSignal(func() bool { return expected })
+			if time.Sleep(retry.MaxCancellationDelay); f.peer.IsBacklogged() != expected {
+				t.Errorf("is_backlogged=%t: expected the signal, %t", !expected, expected)
+			}
+		}
+	})
+}

@@ -48,6 +48,7 @@ type Pool struct {
 	refusal        atomic.Pointer[pb.Error]
 	local          atomic.Pointer[localServer]
 	blockingCalls  blockingCallPool
+	backlogSignal  atomic.Pointer[func() bool]
 
 	congestionCount atomic.Int64
 	writeBudget     *writeBudget

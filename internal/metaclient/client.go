@@ -99,7 +99,8 @@ func Connect(
 	if cluster.LeaderAddress != "" {
 		address = cluster.LeaderAddress
 	}
-	c.replaceLeader(nil, c.newMember(address))
+	c.leader.Store(c.newMember(address))
+	pool.SetSilenceHandler(c.handleSilence)
 	c.goroutines.Go(c.runRefreshLoop)
 	return c, nil
 }

@@ -26,19 +26,24 @@ func (c *Client) handleFailure(failed *member, err error) error {
 	return err
 }
 
-// replaceLeader makes next the presumed leader if previous still is, and reports whether it has. previous is nil at the start. The
-// transport's timeout for a member can be seconds long, so the search starts while calls are overdue, and its result ends them.
+// replaceLeader makes next the presumed leader if previous still is, and reports whether it has. That ends the calls that wait for previous.
 func (c *Client) replaceLeader(previous, next *member) bool {
-	if !c.leader.CompareAndSwap(previous, next) {
-		return false
-	}
-	for _, peer := range []*transport.Peer{next.peer, c.pool.GetPeer(next.address, transport.LaneBulk)} {
-		peer.SetSilenceHandler(func() { c.probeMembers(next) })
-	}
-	if previous != nil {
+	isReplaced := c.leader.CompareAndSwap(previous, next)
+	if isReplaced {
 		c.pool.ReportReplacedServer(previous.address)
 	}
-	return true
+	return isReplaced
+}
+
+// handleSilence queries other nodes about a server whose calls are overdue, since the transport's timeout for it can be seconds long. The
+// members name the leader's successor, and the directive of any timestamp names the silent stores.
+func (c *Client) handleSilence(address string) {
+	if leader := c.leader.Load(); leader.address == address {
+		c.probeMembers(leader)
+	} else if !slices.Contains(c.listMemberAddresses(), address) {
+		c.batcher.mutex.Lock()
+		c.refillAndUnlock(true)
+	}
 }
 
 // probeMembers asks all other members in parallel, so that a silent one delays nothing. An answer that names the

@@ -80,7 +80,7 @@ func (p *Peer) runConnections(connection *clientConnection) {
 			p.pool.config.Logger.Info("connection failed", "address", p.address, "error", err)
 		}
 		if !wasDown && !wasReset && failure.isSilence {
-			p.pool.reportSilence(p.address, failure)
+			p.pool.reportSilence(p.address, failure, 0)
 		}
 		failCalls(calls, callError)
 		close(connection.replaced)

@@ -74,10 +74,10 @@ func (p *Peer) requestConnection() {
 	}
 }
 
-// reportSilence passes failure to the lanes that have none, and makes those that are connected verify it.
-func (p *Pool) reportSilence(address string, failure *connectionFailure) {
+// reportSilence passes failure to the lanes that have none, and makes those that are connected verify it. See suspectServer.
+func (p *Pool) reportSilence(address string, failure *connectionFailure, sweepCount int) {
 	for _, lane := range callLanes {
-		p.GetPeer(address, lane).suspectServer(failure, 0)
+		p.GetPeer(address, lane).suspectServer(failure, sweepCount)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -17,11 +18,13 @@ const reportedSilenceSweeps = 2
 
 // silenceReports holds the failure that each reported address has been given.
 type silenceReports struct {
+	handler atomic.Pointer[func(address string)] // See Pool.SetSilenceHandler.
+
 	mutex    sync.Mutex // Precedes Peer.mutex.
 	failures map[string]*connectionFailure
 }
 
-// SetSilentServers replaces the addresses that other processes have found silent. It affects only LaneRequest, and does not block.
+// SetSilentServers replaces the addresses that other processes have found silent. It affects only callLanes, and does not block.
 func (p *Pool) SetSilentServers(addresses []string) {
 	r := &p.silenceReports
 	r.mutex.Lock()
@@ -29,7 +32,9 @@ func (p *Pool) SetSilentServers(addresses []string) {
 	for address, failure := range r.failures {
 		if !slices.Contains(addresses, address) {
 			delete(r.failures, address)
-			p.GetPeer(address, LaneRequest).withdrawFailure(failure)
+			for _, lane := range callLanes {
+				p.GetPeer(address, lane).withdrawFailure(failure)
+			}
 		}
 	}
 	for _, address := range addresses {
@@ -42,7 +47,7 @@ func (p *Pool) SetSilentServers(addresses []string) {
 		address = strings.Clone(address) // The copy releases the buffer of the message.
 		if peer := p.GetPeer(address, LaneRequest); !peer.IsLocal() {
 			r.failures[address] = &connectionFailure{peer.newError(pb.Code_CODE_NOT_SENT, "meta reports that the server is silent"), true}
-			peer.suspectServer(r.failures[address], reportedSilenceSweeps)
+			p.reportSilence(address, r.failures[address], reportedSilenceSweeps)
 		}
 	}
 }

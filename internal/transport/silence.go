@@ -5,7 +5,7 @@ import "time"
 // A server that is merely starved of CPU responds late. A caller that gave up on it would repeat its requests on a new connection,
 // which costs that server more than the responses, and so keep it starved. A Peer therefore waits longer for a server that has
 // repeatedly responded late. Repeated pauses look the same, so no failover may depend on that timeout: a caller that has an alternative
-// learns of the successor from other nodes. See SetSilenceHandler and Pool.SetSilentServers.
+// learns of the successor from other nodes. See Pool.SetSilenceHandler and Pool.SetSilentServers.
 const (
 	// minLateResponse is the silence from which a response counts as late.
 	minLateResponse = maxSilentSweeps * sweepInterval / 2
@@ -25,27 +25,21 @@ type silenceLimit struct {
 	unansweredTime    time.Duration
 	hasNetworkFailure bool // Since the last response.
 
-	waitingSweeps int    // The successive sweeps that have found a pending call and no response.
-	handleSilence func() // See SetSilenceHandler. It may be nil.
+	waitingSweeps int // The successive sweeps that have found a pending call and no response.
 }
 
-// SetSilenceHandler makes the Peer call handleSilence every 100 ms while its calls have waited for 600 ms without a byte, as during a
-// dial or an extended timeout. handleSilence must not block. It replaces the previous handler.
-func (p *Peer) SetSilenceHandler(handleSilence func()) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.silence.handleSilence = handleSilence
+// SetSilenceHandler makes the Pool call handleSilence every 100 ms for each address whose calls have waited for 600 ms without a byte, as
+// during a dial or an extended timeout. handleSilence must not block. It replaces the previous handler.
+func (p *Pool) SetSilenceHandler(handleSilence func(address string)) {
+	p.silenceReports.handler.Store(&handleSilence)
 }
 
-// recordSweep returns the handler that the sweep must call, or nil.
-func (l *silenceLimit) recordSweep(hasRemoteCalls bool) (handleSilence func()) {
+// recordSweep reports whether the sweep must call the handler of SetSilenceHandler.
+func (l *silenceLimit) recordSweep(hasRemoteCalls bool) bool {
 	if l.waitingSweeps++; !hasRemoteCalls {
 		l.waitingSweeps = 0
 	}
-	if l.waitingSweeps < maxSilentSweeps || l.waitingSweeps%sweepsPerPing != 0 {
-		return nil
-	}
-	return l.handleSilence
+	return l.waitingSweeps >= maxSilentSweeps && l.waitingSweeps%sweepsPerPing == 0
 }
 
 // recordResponse takes the time for which the current connection has waited for a response or a handshake.

@@ -31,7 +31,7 @@ func (p *Peer) sweepCalls() bool {
 	// The next received byte clears p.failure, so while that is set, hasReceived is older than the failure and does not refute it.
 	isAnswerDue := p.connection != nil && p.checkLivenessLocked(hasRemoteCalls || p.failure.Load() != nil)
 	isSweeping := isAnswerDue || p.calls.getCount() > 0
-	handleSilence := p.silence.recordSweep(hasRemoteCalls && isSweeping)
+	isOverdue := p.silence.recordSweep(hasRemoteCalls && isSweeping)
 	if p.isSweeping = isSweeping; !isSweeping {
 		p.remainingReportSweeps = 0
 	}
@@ -45,8 +45,8 @@ func (p *Peer) sweepCalls() bool {
 	if len(suspect) > 0 {
 		failCalls(suspect, p.newError(pb.Code_CODE_OUTCOME_UNKNOWN, "no reply, and meta reports that the server is silent or replaced"))
 	}
-	if handleSilence != nil {
-		handleSilence()
+	if handleSilence := p.pool.silenceReports.handler.Load(); isOverdue && handleSilence != nil {
+		(*handleSilence)(p.address)
 	}
 	return isSweeping
 }

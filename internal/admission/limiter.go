@@ -23,8 +23,6 @@ const (
 	// A call joins the queue only with a multiple of its predicted time left. A backlog drains faster than the throughput before it
 	// predicts, since that was the offered load.
 	burstMargin, standingMargin = 1.5, 2.0
-	// maxAttemptTime is the time that a call may need in an overloaded cluster. See hasWaitedTooLong.
-	maxAttemptTime = time.Second
 	// admissionUnit counts one admission of new work in Limiter.counts.
 	admissionUnit = 1 << 32
 )
@@ -134,7 +132,8 @@ func (l *Limiter) AdmitCall(ctx context.Context) error {
 	case !l.waitInQueue(ctx, &l.newQueue):
 		return retry.NewError(ctx, "wait in the client's queue", cmp.Or(l.signals.CheckOracle(), ErrRejected))
 	case !l.hasTimeFor(ctx, latencyMargin*l.getLimitedCount()), // The queue has moved more slowly than predicted.
-		l.maxWaiterCount.Load() == standingWaiterCount && l.waiterCount.Load() > 0 && hasWaitedTooLong(ctx, startTime):
+		l.maxWaiterCount.Load() == standingWaiterCount && l.waiterCount.Load() > 0 && isDeadlineWithin(ctx, time.Since(startTime)):
+		// A queue that does not drain would otherwise start every call just before its deadline.
 		l.recordLateCall()
 		l.counts.Add(-admissionUnit)
 		l.FinishCall()
@@ -257,11 +256,9 @@ func (l *Limiter) hasTimeFor(ctx context.Context, callCount int64) bool {
 	return !hasDeadline || time.Until(deadline) >= predictedTime
 }
 
-// hasWaitedTooLong reports whether a call that has waited since startTime has less time left than that, and less than maxAttemptTime.
-// A queue that does not drain would otherwise start every call just before its deadline.
-func hasWaitedTooLong(ctx context.Context, startTime time.Time) bool {
+func isDeadlineWithin(ctx context.Context, duration time.Duration) bool {
 	deadline, hasDeadline := ctx.Deadline()
-	return hasDeadline && time.Until(deadline) < min(time.Since(startTime), maxAttemptTime)
+	return hasDeadline && time.Until(deadline) < duration
 }
 
 // waitInQueue reports whether the call was counted before ctx ended.

@@ -15,6 +15,9 @@ const (
 	// down instead of failing its calls, or than the client finishes in rejectedWaitTime.
 	minRejectedWaiterCount = 2000
 	rejectedWaitTime       = time.Second
+	// maxAttemptTime is the time that an attempt on an overloaded store or key may need. A call that has waited for less needs only
+	// as long as it has waited.
+	maxAttemptTime = time.Second
 )
 
 // Failure classifies the transient failure of an attempt.
@@ -99,8 +102,8 @@ func (g *RetryGate) waitForToken(ctx context.Context, maxWaiterCount int) bool {
 		g.account.close(false)
 		return false
 	}
-	if scope := g.account.budget.scope; ctx.Err() == nil && scope.isOverloadScope() && hasWaitedTooLong(ctx, startTime) &&
-		g.account.table.hasWaiters(scope) {
+	if scope := g.account.budget.scope; ctx.Err() == nil && scope.isOverloadScope() &&
+		isDeadlineWithin(ctx, min(time.Since(startTime), maxAttemptTime)) && g.account.table.hasWaiters(scope) {
 		g.account.returnToken()
 		return false
 	}

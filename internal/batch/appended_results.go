@@ -84,3 +84,18 @@ func renumberResults(operations []*pb.BatchOperation, index int, routeIndexes []
 		Kind: operation.Kind, Key: operation.Key, Value: operation.Value, KeyPrefix: operation.KeyPrefix, ResultIndexes: slices.Clone(renumbered),
 	}
 }
+
+// appendOperations appends the operations of one batch to merged. Those that append results still refer to the same operations.
+func appendOperations(merged, operations []*pb.BatchOperation) []*pb.BatchOperation {
+	offset := int64(len(merged))
+	for _, operation := range operations {
+		if len(operation.ResultIndexes) > 0 && offset > 0 {
+			operation = operation.CloneVT()
+			for index := range operation.ResultIndexes {
+				operation.ResultIndexes[index] += offset
+			}
+		}
+		merged = append(merged, operation)
+	}
+	return merged
+}

@@ -112,17 +112,27 @@ func (s *Sender) newFastAttempt(operations []*pb.BatchOperation, busiestKey []by
 	if !s.connection.Coordinator.CanCommitOperations(route) {
 		return nil
 	}
-	primaryKey, queuedKey := selectPrimaryBeside(busiestKey, route.Range, operations), busiestKey
-	if primaryKey == nil {
-		primaryKey, queuedKey = busiestKey, nil
+	var primaryKey, companionKey []byte
+	queuedKey, sentOperations := busiestKey, operations
+	if s.mayQueueKey(operations, busiestKey) {
+		primaryKey = selectPrimaryBeside(busiestKey, route.Range, operations)
+		if index := selectCompanion(operations, busiestKey, route.Range); index >= 0 {
+			if companionKey = operations[index].Key; isHot && primaryKey == nil {
+				sentOperations, primaryKey = appendAnchor(operations, busiestKey, route.Range)
+			}
+		}
 	}
-	if isHot && queuedKey == nil || s.recentWrites.containsAnyKey(operations, queuedKey) || !isHot && !s.waste.admitAttempt() {
+	if primaryKey == nil {
+		primaryKey, queuedKey, companionKey = busiestKey, nil, nil
+	}
+	if isHot && queuedKey == nil || s.recentWrites.containsAnyKey(operations, queuedKey, companionKey) || !isHot && !s.waste.admitAttempt() {
 		return nil
 	}
-	a := &fastAttempt{operations: operations}
+	a := &fastAttempt{operations: sentOperations}
 	if a.PrimaryKey, a.HoldStartTS = primaryKey, s.HoldBatchID; !a.groupOperations(s.connection.Router, route, queuedKey) {
 		return nil
 	}
+	a.rangeIndexes = a.rangeIndexes[:len(operations)] // An anchor has no result.
 	return a
 }
 
@@ -167,6 +177,7 @@ func (a *fastAttempt) groupOperations(router *routing.Router, primaryRoute *rout
 		if routeIndex == 0 && queuedKey != nil {
 			isQueued := func(operation *pb.BatchOperation) bool { return bytes.Equal(operation.Key, queuedKey) }
 			r.Request.QueuedOperationNumber = uint32(1 + slices.IndexFunc(r.Request.Operations, isQueued))
+			r.Request.CompanionOperationNumber = uint32(1 + selectCompanion(r.Request.Operations, queuedKey, route.Range))
 		}
 	}
 	return true

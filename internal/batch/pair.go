@@ -26,20 +26,18 @@ const (
 	pairAnchorIndex         = 3 // The digit of the shared home that anchors the batches of a pair.
 )
 
-// IsMergeable reports whether operations are within the limits of merged batches, and none refers to another or derives a key.
+// IsMergeable reports whether operations are within the limits of merged batches.
 func IsMergeable(operations []*pb.BatchOperation) bool {
 	size := 0
 	for _, operation := range operations {
-		if size += measureOperation(operation); isSequenced(operation) || len(operation.ResultIndexes) > 0 {
-			return false
-		}
+		size += measureOperation(operation)
 	}
 	return len(operations) <= MaxMergedOperationCount && size <= MaxMergedSize
 }
 
-// buildPairAnchor returns the primary key of the transactions of a pair. It follows queuedKey, and so usually shares its range.
-func buildPairAnchor(queuedKey, partnerKey []byte) []byte {
-	return fmt.Appendf(slices.Clip(queuedKey), "\x00%016x%s%d", reservation.HashKey(partnerKey), sharedHomeInfix, pairAnchorIndex)
+// buildAnchorKey returns a primary key for the transactions with queuedKey that id stands for. It follows queuedKey, and so usually shares its range.
+func buildAnchorKey(queuedKey []byte, id uint64) []byte {
+	return fmt.Appendf(slices.Clip(queuedKey), "\x00%016x%s%d", id, sharedHomeInfix, pairAnchorIndex)
 }
 
 // selectHotPartner returns the index of an operation on the only hot key beside the home key of request, or -1. The queued key of a pair
@@ -49,7 +47,7 @@ func (s *Sender) selectHotPartner(request *pb.ExecuteBatchRequest) (partnerIndex
 		return -1
 	}
 	for index, operation := range request.Operations {
-		switch key := s.hotKeys.getKey(reservation.HashKey(operation.Key)); {
+		switch key := s.getHotKeyForRounds(request.Operations, operation); {
 		case key.rank > 0 && key.load.home.isActive():
 			return -1
 		case key.rank == 0 || bytes.Equal(operation.Key, request.Operations[request.HomeIndex].Key):
@@ -66,10 +64,11 @@ func (s *Sender) selectHotPartner(request *pb.ExecuteBatchRequest) (partnerIndex
 // sendToPartner makes one attempt of request at the leader of the key at partnerIndex. Its results are those of sendAttempt, or ErrFallback.
 func (s *Sender) sendToPartner(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse, partnerIndex int) error {
 	queuedKey, partnerKey := request.Operations[request.HomeIndex].Key, request.Operations[partnerIndex].Key
-	anchorKey := buildPairAnchor(queuedKey, partnerKey)
+	anchorKey := buildAnchorKey(queuedKey, uint64(reservation.HashKey(partnerKey)))
 	queuedRoute, partnerRoute := s.connection.Router.GetCachedRoute(queuedKey), s.connection.Router.GetCachedRoute(partnerKey)
 	if !s.mayUseFastPath(request) || !IsMergeable(request.Operations) || !s.connection.Coordinator.HasOnePhaseCommits() ||
 		queuedRoute == nil || partnerRoute == nil || len(anchorKey) > kv.MaxKeySize || !kv.ContainsKey(queuedRoute.Range, anchorKey) ||
+		NeedsSequenceSupport(request.Operations) && !s.mayMergeSequences(request.Operations, queuedKey, queuedRoute) ||
 		s.forcedPairShare == 0 && !s.pairWaste.admitAttempt() {
 		return ErrFallback
 	}
@@ -82,6 +81,12 @@ func (s *Sender) sendToPartner(ctx context.Context, request *pb.ExecuteBatchRequ
 		return ErrFallback
 	}
 	return err
+}
+
+// mayMergeSequences reports whether the store of a pair can run operations, which have NeedsSequenceSupport, on the fast path.
+func (s *Sender) mayMergeSequences(operations []*pb.BatchOperation, queuedKey []byte, queuedRoute *routing.Route) bool {
+	return s.usesSequencedRounds() && !isCounter(operations, queuedKey) &&
+		(&fastAttempt{operations: operations}).groupOperations(s.connection.Router, queuedRoute, queuedKey)
 }
 
 type pairKey struct{}
@@ -116,7 +121,7 @@ type MergedBatch struct {
 func (m *MergedBatch) Commit(ctx context.Context, router *routing.Router, c *coordinator.Coordinator) (*pb.ExecuteBatchResponse, error) {
 	first, a := m.Requests[0], new(fastAttempt)
 	for _, request := range m.Requests {
-		a.operations, a.BatchIDs = append(a.operations, request.Operations...), append(a.BatchIDs, request.BatchId)
+		a.operations, a.BatchIDs = appendOperations(a.operations, request.Operations), append(a.BatchIDs, request.BatchId)
 	}
 	a.operations = append(a.operations, &pb.BatchOperation{Kind: pb.OperationKind_OPERATION_KIND_REQUIRE_ABSENT, Key: first.SharedHomeKey})
 	a.StartTS, a.PrimaryKey, a.ReservationOwner, a.Priority = m.StartTS, first.SharedHomeKey, m.ReservationOwner, first.Priority
@@ -125,7 +130,10 @@ func (m *MergedBatch) Commit(ctx context.Context, router *routing.Router, c *coo
 	if route != nil && !kv.ContainsKey(route.Range, queuedKey) {
 		return nil, kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "a split has separated key=%.64q from the anchor of its pair", queuedKey)
 	}
-	if !c.CanCommitOperations(route) || !a.groupOperations(router, route, queuedKey) {
+	if isUsable := c.CanCommitOperations(route); !isUsable || !a.groupOperations(router, route, queuedKey) {
+		if isUsable && NeedsSequenceSupport(a.operations) { // The client may have missed a split, and would repeat the pair.
+			return nil, kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "a sequenced insert or an appended result of the merged batches may need several ranges")
+		}
 		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "a range of the merged batches is unknown or unresponsive")
 	}
 	primary, response := &a.Ranges[len(a.Ranges)-1], new(pb.ExecuteBatchResponse)

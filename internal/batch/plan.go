@@ -197,6 +197,11 @@ func (p *Plan) Evaluate(values []Value, reader RowReader, response *pb.ExecuteBa
 // HasSequencedInserts reports whether any operation inserts a row whose key depends on a counter.
 func (p *Plan) HasSequencedInserts() bool { return p.sequences.insertCount > 0 }
 
+// IsCounter reports whether key is the counter of a sequenced insert.
+func (p *Plan) IsCounter(key []byte) bool {
+	return p.HasSequencedInserts() && isCounter(p.operations, key)
+}
+
 // CountKeysThrough returns the length of the prefix of p.Keys that the operations up to index may use.
 func (p *Plan) CountKeysThrough(index int) int {
 	if len(p.sequences.overlaps) > 0 {

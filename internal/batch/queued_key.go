@@ -35,13 +35,10 @@ func selectBusiestOperation(operations []*pb.BatchOperation) int {
 }
 
 // selectPrimaryBeside returns another key of operations in the range of queuedKey, which is descriptor, or nil. The commit records of
-// a queued key overlap in time, so it cannot be a primary.
+// a queued key and of its companion overlap in time, so neither can be a primary.
 func selectPrimaryBeside(queuedKey []byte, descriptor *pb.RangeDescriptor, operations []*pb.BatchOperation) (primaryKey []byte) {
 	for _, operation := range operations {
-		if isSequenced(operation) {
-			return nil
-		}
-		if !bytes.Equal(operation.Key, queuedKey) && kv.ContainsKey(descriptor, operation.Key) {
+		if !bytes.Equal(operation.Key, queuedKey) && kv.ContainsKey(descriptor, operation.Key) && !isCounter(operations, operation.Key) {
 			primaryKey = operation.Key
 		}
 	}

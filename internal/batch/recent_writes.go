@@ -25,10 +25,10 @@ func (w *recentWrites) recordKeys(operations []*pb.BatchOperation) {
 	}
 }
 
-// containsAnyKey ignores queuedKey, which may be nil.
-func (w *recentWrites) containsAnyKey(operations []*pb.BatchOperation, queuedKey []byte) bool {
+// containsAnyKey ignores queuedKey and companionKey, which may be nil.
+func (w *recentWrites) containsAnyKey(operations []*pb.BatchOperation, queuedKey, companionKey []byte) bool {
 	for _, operation := range operations {
-		if bytes.Equal(operation.Key, queuedKey) {
+		if bytes.Equal(operation.Key, queuedKey) || bytes.Equal(operation.Key, companionKey) {
 			continue
 		}
 		hash := uint64(reservation.HashKey(operation.Key))

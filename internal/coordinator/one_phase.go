@@ -29,6 +29,9 @@ func (c *Coordinator) canCommitInOnePhase(route *routing.Route, lockTTL time.Dur
 // HasOnePhaseCommits reports whether the cluster's version includes them.
 func (c *Coordinator) HasOnePhaseCommits() bool { return c.isFeatureActive(version.OnePhaseCommit) }
 
+// HasSequencedRounds reports whether the cluster's version includes version.SequencedRounds.
+func (c *Coordinator) HasSequencedRounds() bool { return c.isFeatureActive(version.SequencedRounds) }
+
 func (c *Coordinator) isFeatureActive(feature version.Feature) bool {
 	return version.DecodePair(c.meta.GetCluster().GetClusterVersion()).Active.Includes(feature)
 }

@@ -227,10 +227,11 @@ func (r *RangeOperations) hasRow(index int) bool {
 	return r.IsEvaluated && r.Request.Operations[index].Kind == pb.OperationKind_OPERATION_KIND_INSERT_SEQUENCED
 }
 
-// listRowPrefixes returns a copy of the key prefix of each sequenced insert.
+// listRowPrefixes returns a copy of each distinct key prefix of a sequenced insert.
 func (r *RangeOperations) listRowPrefixes() (prefixes [][]byte) {
 	for _, operation := range r.Request.Operations {
-		if operation.Kind == pb.OperationKind_OPERATION_KIND_INSERT_SEQUENCED {
+		isListed := slices.ContainsFunc(prefixes, func(prefix []byte) bool { return bytes.Equal(prefix, operation.KeyPrefix) })
+		if operation.Kind == pb.OperationKind_OPERATION_KIND_INSERT_SEQUENCED && !isListed {
 			prefixes = append(prefixes, bytes.Clone(operation.KeyPrefix))
 		}
 	}

@@ -22,6 +22,19 @@ import (
 // A queued key can have the memory locks of several commands. Each of them fetches its commit timestamps after its predecessor was
 // proposed, and commits only if that one does. Requests see the oldest lock: a read that may ignore it may ignore its successors.
 
+// QueuedKeys are the keys that the transactions of one command may have in common: a queued key and its companion. An unused one is nil.
+type QueuedKeys [2][]byte
+
+// FindKey returns the index of key, or -1.
+func (q *QueuedKeys) FindKey(key []byte) int {
+	for index, queuedKey := range q {
+		if queuedKey != nil && bytes.Equal(queuedKey, key) {
+			return index
+		}
+	}
+	return -1
+}
+
 // EvaluateOnePhaseCommit commits request, which contains its primary key, at the result of fetch. The caller has appended the
 // effect of EvaluatePrewrite with the same minCommitTS, as the leader of term. Whatever the result, it calls ReleaseMemoryLocks
 // before it releases the latches.
@@ -29,7 +42,7 @@ func (r *Range) EvaluateOnePhaseCommit(effects *Effects, request *pb.PrewriteReq
 	fetch func(*Lock) (kv.Timestamp, error),
 ) (kv.Timestamp, error) {
 	commits := [1]OnePhaseCommit{{Request: request}}
-	err := r.EvaluateOnePhaseCommits(effects, commits[:], nil, term, minCommitTS, fetch)
+	err := r.EvaluateOnePhaseCommits(effects, commits[:], QueuedKeys{}, term, minCommitTS, fetch)
 	return commits[0].CommitTS, err
 }
 
@@ -41,28 +54,28 @@ type OnePhaseCommit struct {
 	primary      *Lock
 }
 
-// EvaluateOnePhaseCommits is EvaluateOnePhaseCommit for transactions that have no common key other than queuedKey, which is the primary
+// EvaluateOnePhaseCommits is EvaluateOnePhaseCommit for transactions that have no common key other than queuedKeys, which are the primaries
 // of none. fetch returns the first of len(commits) consecutive timestamps.
 //
-// queuedKey has only the memory lock of the first transaction. A read that may ignore that one may ignore the others, which commit later.
+// Each of queuedKeys has only the memory lock of its first transaction. A read that may ignore that one may ignore the others, which commit later.
 // The key may still have the memory locks of proposed commands, whose last value the caller has then used.
-func (r *Range) EvaluateOnePhaseCommits(effects *Effects, commits []OnePhaseCommit, queuedKey []byte, term uint64, minCommitTS kv.Timestamp,
+func (r *Range) EvaluateOnePhaseCommits(effects *Effects, commits []OnePhaseCommit, queuedKeys QueuedKeys, term uint64, minCommitTS kv.Timestamp,
 	fetch func(*Lock) (kv.Timestamp, error),
 ) error {
-	locks, err := newMemoryLocks(commits, queuedKey, minCommitTS)
+	locks, err := newMemoryLocks(commits, queuedKeys, minCommitTS)
 	if err != nil {
 		return err
 	}
 	for index := range locks {
 		// The coordinator has given this request up and has prewritten the key. Its commit request decides the transaction.
 		lock := &locks[index]
-		if existing := r.locks.getLock(lock.Key, lock.keyHash); existing != nil && (!existing.IsInMemory() || !bytes.Equal(lock.Key, queuedKey)) {
+		if existing := r.locks.getLock(lock.Key, lock.keyHash); existing != nil && (!existing.IsInMemory() || queuedKeys.FindKey(lock.Key) < 0) {
 			err := kv.NewError(pb.Code_CODE_KEY_LOCKED, "one-phase commit of start_ts=%d: key=%q is already prewritten", lock.StartTS, lock.Key)
 			err.Timestamp = lock.StartTS
 			return err
 		}
 	}
-	if err := r.locks.addMemoryLocks(locks, queuedKey, term); err != nil {
+	if err := r.locks.addMemoryLocks(locks, queuedKeys, term); err != nil {
 		return err
 	}
 	effects.memoryLocks = locks
@@ -76,7 +89,7 @@ func (r *Range) EvaluateOnePhaseCommits(effects *Effects, commits []OnePhaseComm
 	for _, commit := range commits[1:] {
 		laterSize += commit.PrewriteSize
 	}
-	// Each commit must precede the next prewrite of queuedKey.
+	// Each commit must precede the next prewrite of a queued key.
 	firstEnd := len(effects.Data) - laterSize
 	laterPrewrites := bytes.Clone(effects.Data[firstEnd:])
 	effects.Data = effects.Data[:firstEnd]
@@ -101,7 +114,7 @@ func (r *Range) EvaluateOnePhaseCommits(effects *Effects, commits []OnePhaseComm
 }
 
 // newMemoryLocks returns the locks of commits, which share no memory with their requests, and sets the primary of each.
-func newMemoryLocks(commits []OnePhaseCommit, queuedKey []byte, minCommitTS kv.Timestamp) ([]Lock, error) {
+func newMemoryLocks(commits []OnePhaseCommit, queuedKeys QueuedKeys, minCommitTS kv.Timestamp) ([]Lock, error) {
 	keyCount, keySize := 0, 0
 	for _, commit := range commits {
 		minCommitTS, keyCount = max(minCommitTS, commit.Request.StartTs+1), keyCount+len(commit.Request.Mutations)
@@ -110,16 +123,18 @@ func newMemoryLocks(commits []OnePhaseCommit, queuedKey []byte, minCommitTS kv.T
 		}
 	}
 	locks, keys, now := make([]Lock, 0, keyCount), make([]byte, 0, keySize), time.Now()
+	var isLocked [len(queuedKeys)]bool
 	for commitIndex := range commits {
 		commit, firstIndex := &commits[commitIndex], len(locks)
 		request := commit.Request
 		for _, mutation := range request.Mutations {
-			kind, isQueued := mutation.Kind, queuedKey != nil && bytes.Equal(mutation.Key, queuedKey)
-			if kind == pb.MutationKind_MUTATION_KIND_CHECK || isQueued && commitIndex > 0 {
+			kind, queuedIndex := mutation.Kind, queuedKeys.FindKey(mutation.Key)
+			isQueued := queuedIndex >= 0
+			if kind == pb.MutationKind_MUTATION_KIND_CHECK || isQueued && isLocked[queuedIndex] {
 				continue
 			}
 			if isQueued { // Readers ignore a lock that only locks, but a later transaction may write the key.
-				kind = pb.MutationKind_MUTATION_KIND_PUT
+				kind, isLocked[queuedIndex] = pb.MutationKind_MUTATION_KIND_PUT, true
 			}
 			keys = append(keys, mutation.Key...)
 			locks = append(locks, Lock{
@@ -211,7 +226,7 @@ func (t *lockTable) findPredecessor(oldest, lock *Lock) *Lock {
 	return oldest
 }
 
-func (t *lockTable) addMemoryLocks(locks []Lock, queuedKey []byte, term uint64) error {
+func (t *lockTable) addMemoryLocks(locks []Lock, queuedKeys QueuedKeys, term uint64) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if term < t.memoryTerm {
@@ -226,7 +241,7 @@ func (t *lockTable) addMemoryLocks(locks []Lock, queuedKey []byte, term uint64) 
 		if !isReplaced {
 			continue
 		}
-		if !bytes.Equal(lock.Key, queuedKey) {
+		if queuedKeys.FindKey(lock.Key) < 0 {
 			panic("two one-phase commits hold a memory lock on a key that is not queued: expected the latch to exclude that")
 		}
 		t.memoryTree.Set(oldest)

@@ -65,9 +65,9 @@ func TestCommitIsFoundBehindTheRecordOfAQueuedKey(t *testing.T) {
 	f.write(20, newPut("hot", "transaction"))
 	request, effects := newPrewrite(10, newPut("primary", ""), newPut("hot", "batch")), new(Effects)
 	request.IsLeaderTimed = true
-	_, _, err := f.EvaluateQueuedPrewrite(effects, request, 21, []byte("hot"))
+	_, _, err := f.EvaluateQueuedPrewrite(effects, request, 21, QueuedKeys{[]byte("hot")})
 	requireNoError(t, err)
-	requireNoError(t, f.EvaluateOnePhaseCommits(effects, []OnePhaseCommit{{Request: request}}, []byte("hot"), 1, 21,
+	requireNoError(t, f.EvaluateOnePhaseCommits(effects, []OnePhaseCommit{{Request: request}}, QueuedKeys{[]byte("hot")}, 1, 21,
 		func(*Lock) (kv.Timestamp, error) { return 30, nil }))
 	f.applyEffects(effects)
 	f.ReleaseMemoryLocks(effects)
@@ -100,7 +100,7 @@ func TestQueuedKeyShowsItsOldestMemoryLock(t *testing.T) {
 		for index := range commands {
 			request := newPrewrite(kv.Timestamp(10+index), newPut(fmt.Sprint("primary", index), ""), newPut("hot", ""))
 			request.IsLeaderTimed = true
-			requireNoError(t, f.EvaluateOnePhaseCommits(&commands[index], []OnePhaseCommit{{Request: request}}, key, 1, 21,
+			requireNoError(t, f.EvaluateOnePhaseCommits(&commands[index], []OnePhaseCommit{{Request: request}}, QueuedKeys{key}, 1, 21,
 				func(*Lock) (kv.Timestamp, error) { return kv.Timestamp(30 + index), nil }))
 		}
 		for count, index := range releaseOrder {

@@ -15,12 +15,12 @@ import (
 func (r *Range) EvaluatePrewrite(effects *Effects, request *pb.PrewriteRequest, minCommitTS kv.Timestamp) (
 	commitTS kv.Timestamp, foreignLock *Lock, err error,
 ) {
-	return r.EvaluateQueuedPrewrite(effects, request, minCommitTS, nil)
+	return r.EvaluateQueuedPrewrite(effects, request, minCommitTS, QueuedKeys{})
 }
 
-// EvaluateQueuedPrewrite is EvaluatePrewrite for a part of EvaluateOnePhaseCommits. It locks queuedKey, which may be nil, without any
-// check: the caller has found no lock on that key, and has computed the mutation from its newest value.
-func (r *Range) EvaluateQueuedPrewrite(effects *Effects, request *pb.PrewriteRequest, minCommitTS kv.Timestamp, queuedKey []byte) (
+// EvaluateQueuedPrewrite is EvaluatePrewrite for a part of EvaluateOnePhaseCommits. It locks queuedKeys without any
+// check: the caller has found no lock on them, and has computed their mutations from their newest values.
+func (r *Range) EvaluateQueuedPrewrite(effects *Effects, request *pb.PrewriteRequest, minCommitTS kv.Timestamp, queuedKeys QueuedKeys) (
 	commitTS kv.Timestamp, foreignLock *Lock, err error,
 ) {
 	effectSize, hasPrimary, err := validatePrewrite(request)
@@ -40,7 +40,7 @@ func (r *Range) EvaluateQueuedPrewrite(effects *Effects, request *pb.PrewriteReq
 	// A check leaves no record, so its failure is final only once no other key shows that the transaction committed.
 	var checkErr error
 	for _, mutation := range request.Mutations {
-		if queuedKey != nil && bytes.Equal(mutation.Key, queuedKey) {
+		if queuedKeys.FindKey(mutation.Key) >= 0 {
 			writer.addMutation(mutation)
 			continue
 		}

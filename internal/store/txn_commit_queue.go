@@ -22,7 +22,8 @@ import (
 // queued key that the previous one has left. See journal/queued-commits.md.
 //
 // Invariants:
-//  1. The queued key is no primary, and no other key occurs in two requests of a round.
+//  1. The queued key is no primary, and no other key occurs in two requests of a round. A round may have one companion key, for which
+//     these invariants hold as for the queued key.
 //  2. The commit timestamps of a round ascend in the order of evaluation, and are fetched after all of its keys are locked.
 //  3. A failed operation is reported only if the queued key has had its value since the request's start timestamp.
 //  4. A round of a hot key may be evaluated on the value of a round that is proposed, but not yet applied. Both have the same view, and so
@@ -40,6 +41,7 @@ const (
 	// With roundReservationTTL, no older writer revokes a round that still waits for the lock of the previous holder.
 	roundReservationTTL = 4 * maxReserveWait
 	queueShardCount     = 256
+	highestPriority     = 1 // It precedes every timestamp.
 )
 
 // errQueuedKeyBusy ends the evaluation of a round whose key another writer has locked or reserved.
@@ -112,9 +114,10 @@ func (t *commitQueueTable) leaveQueue(c *operationsCall) bool {
 	return index >= 0
 }
 
-// takeCalls moves the first waiting calls with the queued key of calls[0] to calls, up to maxRoundCallCount and maxRoundSize.
+// takeCalls moves the first waiting calls with the queued key of calls[0] to calls, up to maxRoundCallCount and maxRoundSize. It stops at
+// a call whose companion is not that of keys, which it sets to the first one.
 // The caller has the turn: takeCalls would otherwise create an entry of queues that no round removes.
-func (t *commitQueueTable) takeCalls(calls []*operationsCall) (_ []*operationsCall, remainingCount int) {
+func (t *commitQueueTable) takeCalls(calls []*operationsCall, keys *mvcc.QueuedKeys) (_ []*operationsCall, remainingCount int) {
 	leader := calls[0]
 	shard := &t.shards[leader.queuedHash%queueShardCount]
 	shard.mutex.Lock()
@@ -124,8 +127,13 @@ func (t *commitQueueTable) takeCalls(calls []*operationsCall) (_ []*operationsCa
 		size += c.plan.Size
 	}
 	for ; count < len(queue) && len(calls)+count < maxRoundCallCount; count++ {
-		if size += queue[count].plan.Size; size > maxRoundSize || !bytes.Equal(queue[count].getQueuedKey(), leader.getQueuedKey()) {
+		next := queue[count].queuedKeys
+		if size += queue[count].plan.Size; size > maxRoundSize || !bytes.Equal(next[0], keys[0]) ||
+			next[1] != nil && keys[1] != nil && !bytes.Equal(next[1], keys[1]) {
 			break
+		}
+		if keys[1] == nil {
+			keys[1] = next[1]
 		}
 	}
 	calls = append(calls, queue[:count]...)
@@ -150,23 +158,24 @@ func (t *commitQueueTable) finishRound(hash reservation.KeyHash) (leader *operat
 // commitRound is the calls that one command commits.
 type commitRound struct {
 	*store
-	key      []byte
-	hash     reservation.KeyHash
-	calls    []*operationsCall
-	commits  []mvcc.OnePhaseCommit // For each of the calls without a rejection or a failed operation.
-	owner    uint64                // Of the reservation of key, or 0.
-	hasTurn  bool                  // No other round of key may start.
-	previous *proposedRound        // The round whose latch this one shares, or nil.
-	value    batch.Value           // Of key, after commits.
+	keys      mvcc.QueuedKeys
+	hash      reservation.KeyHash
+	calls     []*operationsCall
+	commits   []mvcc.OnePhaseCommit // For each of the calls without a rejection or a failed operation.
+	owner     uint64                // Of the reservations of keys, or 0.
+	hasTurn   bool                  // No other round of the queued key may start.
+	previous  *proposedRound        // The round whose latch this one shares, or nil.
+	values    queuedValues          // Of keys, after commits.
+	busyIndex int                   // In keys, of the one for which the evaluation has returned errQueuedKeyBusy.
 	// backlogCount is the number of calls in the queue that the reservation still serves, in later rounds.
 	backlogCount int
 }
 
 // proposedRound is the result of a round whose command is not applied yet. It is immutable.
 type proposedRound struct {
-	view  *rangeView
-	key   []byte
-	value batch.Value
+	view   *rangeView
+	keys   mvcc.QueuedKeys
+	values queuedValues
 }
 
 // commitInQueue commits c, which has a queued key, in a round. Its wait is that of earlier rounds, each of which is bounded.
@@ -186,13 +195,13 @@ func (c *operationsCall) commitInQueue(ctx context.Context) error {
 		}
 	}
 	r := &c.round // The previous round may have set owner and backlogCount.
-	r.store, r.key, r.hash, r.hasTurn = c.store, c.getQueuedKey(), c.queuedHash, true
+	r.store, r.keys, r.hash, r.hasTurn = c.store, c.queuedKeys, c.queuedHash, true
 	r.calls, r.commits = append(c.callArray[:0], c), c.commitArray[:0]
 	err := r.executeCalls()
 	if errors.Is(err, errQueuedKeyBusy) {
 		c.commitQueues.setWaiting(c.request.StartTs, true)
 		defer c.commitQueues.setWaiting(c.request.StartTs, false)
-		if err = r.reserveKey(); err == nil {
+		if err = r.reserveKeys(); err == nil {
 			err = r.executeCalls()
 		}
 	}
@@ -227,9 +236,12 @@ func (c *operationsCall) isExpired() bool {
 // finishTurn starts the next round unless it has done so before. That round inherits the reservation if backlogCount is positive.
 func (r *commitRound) finishTurn() {
 	owner, hasTurn := r.owner, r.hasTurn
+	if r.keys[1] != nil { // The next round may have another companion.
+		r.releaseReservations(r.keys[1:], owner)
+	}
 	r.owner, r.hasTurn = 0, false
 	if !hasTurn || r.backlogCount <= 0 {
-		r.releaseReservations([][]byte{r.key}, owner)
+		r.releaseReservations(r.keys[:1], owner)
 		owner = 0
 	}
 	if !hasTurn {
@@ -239,17 +251,22 @@ func (r *commitRound) finishTurn() {
 		leader.round.owner, leader.round.backlogCount = owner, r.backlogCount-1
 		leader.leaderSignal <- true
 	} else { // The calls of the backlog may have expired.
-		r.releaseReservations([][]byte{r.key}, owner)
+		r.releaseReservations(r.keys[:1], owner)
 	}
 }
 
 // shareLatch lets the next round of a hot key run while this one, which holds guard and was proposed in view, is replicated.
 func (r *commitRound) shareLatch(view *rangeView, guard *latchGuard) {
-	if r.ranks.GetRank(r.hash) == 0 || view.columns.CountMemoryLocks(r.key) >= maxPipelineDepth {
+	if r.ranks.GetRank(r.hash) == 0 || view.columns.CountMemoryLocks(r.keys[0]) >= maxPipelineDepth {
 		return
 	}
 	// The memory of the requests is reused once they have their responses.
-	guard.proposed.Store(&proposedRound{view, bytes.Clone(r.key), batch.Value{Bytes: bytes.Clone(r.value.Bytes), Found: r.value.Found}})
+	proposed := &proposedRound{view: view}
+	for index, value := range r.values {
+		proposed.keys[index] = bytes.Clone(r.keys[index])
+		proposed.values[index] = queuedValue{batch.Value{Bytes: bytes.Clone(value.Bytes), Found: value.Found}, uncommittedTS}
+	}
+	guard.proposed.Store(proposed)
 	r.finishTurn()
 }
 
@@ -257,7 +274,7 @@ func (r *commitRound) shareLatch(view *rangeView, guard *latchGuard) {
 func (r *commitRound) executeCalls() error {
 	if r.hasTurn {
 		previousCount, remainingCount := len(r.calls), 0
-		r.calls, remainingCount = r.commitQueues.takeCalls(r.calls)
+		r.calls, remainingCount = r.commitQueues.takeCalls(r.calls, &r.keys)
 		r.backlogCount = min(r.backlogCount-(len(r.calls)-previousCount), remainingCount)
 	}
 	keys := slices.Clip(r.calls[0].keys)
@@ -271,27 +288,50 @@ func (r *commitRound) executeCalls() error {
 		}
 		var guard *latchGuard
 		start := r.pool.Events.ReadClock()
-		guard, r.previous = view.latches.acquireRoundLatches(nil, keys, r.key, view)
+		guard, r.previous = view.latches.acquireRoundLatches(nil, keys, r.keys, view)
 		err = view.executeGuarded(start, guard, r.evaluateCalls, func() { r.shareLatch(view, guard) })
+		for _, c := range r.calls { // The next evaluation must not wait for the queued keys with the latches of rows.
+			c.rows.releaseLatches()
+		}
 		if err != errViewChanged { //nolint:errorlint // Never wrapped.
 			return err
 		}
 	}
 }
 
-// reserveKey waits for the round's turn on a hot key. The calls hold locks in other ranges meanwhile. Only a
+// reserveKeys waits for the round's turn on a hot key. The calls hold locks in other ranges meanwhile. Only a
 // hot key is never the secondary of such a call, so a wait for any other could be part of a cycle. It returns errKeyContended
 // for such a key, errQueuedKeyBusy without a reservation, and CODE_TOO_LARGE for a value that no round accepts.
-func (r *commitRound) reserveKey() error {
+//
+// Other writers request the queued key and the companion in any order. A round therefore waits its turn only for the busy one, and then
+// preempts the holder of the other, who may be waiting for the first.
+func (r *commitRound) reserveKeys() error {
 	if r.ranks.RecordContention(r.hash); r.ranks.GetRank(r.hash) == 0 {
 		return errKeyContended
 	}
-	r.owner, r.backlogCount = cmp.Or(r.owner, r.calls[0].request.StartTs), 0
-	request := &pb.ReserveKeysRequest{
-		Keys: [][]byte{r.key}, HomeKey: r.key, Owner: r.owner, Priority: r.owner, TtlMs: kv.ConvertToMilliseconds(roundReservationTTL),
+	keys := r.keys
+	if r.busyIndex > 0 && r.owner == 0 { // An inherited reservation is that of the queued key.
+		slices.Reverse(keys[:])
 	}
+	r.owner, r.backlogCount = cmp.Or(r.owner, r.calls[0].request.StartTs), 0
+	priority := r.owner
 	for _, c := range r.calls {
-		request.Priority = min(request.Priority, cmp.Or(c.request.Priority, c.request.StartTs))
+		priority = min(priority, cmp.Or(c.request.Priority, c.request.StartTs))
+	}
+	err := r.reserveKey(keys[0], priority)
+	if err == nil && keys[1] != nil {
+		err = r.reserveKey(keys[1], highestPriority)
+	}
+	if err != nil {
+		return err
+	}
+	r.backlogCount = maxRoundCallCount + maxQueuedCallCount // executeCalls lowers it to the length of the queue.
+	return nil
+}
+
+func (r *commitRound) reserveKey(key []byte, priority kv.Timestamp) error {
+	request := &pb.ReserveKeysRequest{
+		Keys: [][]byte{key}, HomeKey: key, Owner: r.owner, Priority: priority, TtlMs: kv.ConvertToMilliseconds(roundReservationTTL),
 	}
 	response := new(pb.ReserveKeysResponse)
 	if err := r.ReserveKeys(r.getCallContext(), request, response); kv.HasCode(err, pb.Code_CODE_TOO_LARGE) {
@@ -299,29 +339,46 @@ func (r *commitRound) reserveKey() error {
 	} else if err != nil || response.Status != pb.ReserveStatus_RESERVE_STATUS_GRANTED {
 		return errQueuedKeyBusy
 	}
-	r.backlogCount = maxRoundCallCount + maxQueuedCallCount // executeCalls lowers it to the length of the queue.
+	return nil
+}
+
+// readQueuedValue sets r.values[index], or r.busyIndex.
+func (r *commitRound) readQueuedValue(view *rangeView, index int) error {
+	key := r.keys[index]
+	latest, lock, err := view.columns.GetLatestValue(key)
+	if err != nil {
+		return err
+	}
+	r.values[index] = queuedValue{batch.Value{Bytes: latest.Value, Found: latest.Found}, latest.CommitTS}
+	// Only the earlier rounds have held the latch since the key had no lock. A latch that was not shared has no memory lock.
+	if lock != nil && lock.IsInMemory() && r.previous != nil && bytes.Equal(r.previous.keys[index], key) {
+		r.values[index], lock = r.previous.values[index], nil
+		r.ranks.RecordContention(r.hash)
+	}
+	if lock != nil || r.findForeignReservation(r.keys[index:index+1], r.owner).key != nil {
+		r.busyIndex = index
+		return errQueuedKeyBusy
+	}
 	return nil
 }
 
 // evaluateCalls is the evaluator of the round. It sets the roundError of each call that it rejects.
 func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) error {
 	r.commits = r.commits[:0]
-	latest, lock, err := view.columns.GetLatestValue(r.key)
-	if err != nil {
-		return err
+	for index, key := range r.keys {
+		if key == nil {
+			continue
+		}
+		if err := r.readQueuedValue(view, index); err != nil {
+			return err
+		}
 	}
-	value, needsConfirmation := queuedValue{batch.Value{Bytes: latest.Value, Found: latest.Found}, latest.CommitTS}, false
-	if lock != nil && r.previous != nil { // Only the earlier rounds have held the latch since the key had no lock.
-		value, lock = queuedValue{r.previous.value, uncommittedTS}, nil
-		r.ranks.RecordContention(r.hash)
-	}
-	if lock != nil || r.findForeignReservation([][]byte{r.key}, r.owner).key != nil {
-		return errQueuedKeyBusy
-	}
+	needsConfirmation := false
 	minCommitTS := r.meta.GetHighestTimestamp() + 1
 	var usedKeys map[string]bool
 	if len(r.calls) > 1 {
 		usedKeys = make(map[string]bool, 2*len(r.calls))
+		usedKeys[string(r.keys[1])] = true // A call that has no companion must not use that of the round.
 	}
 	for _, c := range r.calls {
 		if c.isExpired() {
@@ -330,7 +387,10 @@ func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) erro
 		}
 		startOffset := len(effects.Data)
 		if c.roundError = errKeyContended; usedKeys == nil || c.claimKeys(usedKeys) {
-			c.queuedValue = value
+			c.queuedValues = r.values
+			if c.queuedKeys[1] == nil {
+				c.queuedValues[1] = queuedValue{}
+			}
 			c.roundError = c.evaluatePrewrite(view, effects, minCommitTS)
 		}
 		if _, isCoded := errors.AsType[*pb.Error](c.roundError); c.roundError != nil && !isCoded {
@@ -338,26 +398,31 @@ func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) erro
 		}
 		if c.roundError != nil || c.response.FailedOperation != nil {
 			effects.Data = effects.Data[:startOffset]
+			c.rows.releaseLatches()                                                  // The next call derives the same rows.
 			needsConfirmation = needsConfirmation || c.roundError != errKeyContended //nolint:errorlint // Never wrapped.
 			continue
 		}
 		r.commits = append(r.commits, mvcc.OnePhaseCommit{Request: &c.prewrite, PrewriteSize: len(effects.Data) - startOffset})
-		value = queuedValue{c.values[c.queuedIndex], uncommittedTS}
+		for keyIndex, key := range c.keys {
+			if index := c.queuedKeys.FindKey(key); index >= 0 {
+				r.values[index] = queuedValue{c.values[keyIndex], uncommittedTS}
+			}
+		}
 	}
-	if r.value = value.Value; len(r.commits) == 0 && needsConfirmation {
+	if len(r.commits) == 0 && needsConfirmation {
 		return nil
 	} else if len(r.commits) == 0 {
 		return errKeyContended
 	}
-	return view.columns.EvaluateOnePhaseCommits(effects, r.commits, r.key, view.leadership.Term, minCommitTS,
+	return view.columns.EvaluateOnePhaseCommits(effects, r.commits, r.keys, view.leadership.Term, minCommitTS,
 		func(lock *mvcc.Lock) (kv.Timestamp, error) { return r.fetchCommitTimestamps(lock, len(r.commits)) })
 }
 
-// claimKeys adds the keys of c other than the queued one to usedKeys, and reports whether all were new.
+// claimKeys adds the keys of c other than its queuedKeys to usedKeys, and reports whether all were new.
 func (c *operationsCall) claimKeys(usedKeys map[string]bool) (areNew bool) {
 	areNew = true
-	for index, key := range c.keys {
-		if index != c.queuedIndex {
+	for _, key := range c.keys {
+		if c.queuedKeys.FindKey(key) < 0 {
 			areNew = areNew && !usedKeys[string(key)]
 			usedKeys[string(key)] = true
 		}

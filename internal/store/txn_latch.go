@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/perkv/perkv/internal/mvcc"
 )
 
 // latchTable serializes the writes of one replica by key hash. A request enqueues behind the newest holder of each of
@@ -57,24 +59,30 @@ func (g *latchGuard) watchRelease() chan struct{} {
 
 // acquireLatches returns once no earlier request holds any of keys, or returns nil once expired, which may be nil, is closed.
 func (t *latchTable) acquireLatches(expired <-chan struct{}, keys [][]byte) *latchGuard {
-	guard, _ := t.acquireRoundLatches(expired, keys, nil, nil)
+	guard, _ := t.acquireRoundLatches(expired, keys, mvcc.QueuedKeys{}, nil)
 	return guard
 }
 
-// acquireRoundLatches is acquireLatches for a round. If the newest holder of queuedKey is a round of that key that was proposed in view, it
-// shares that latch instead of waiting for it, and returns that round. Any other request for the key thus ends the sharing.
-func (t *latchTable) acquireRoundLatches(expired <-chan struct{}, keys [][]byte, queuedKey []byte, view *rangeView) (
+// acquireRoundLatches is acquireLatches for a round. If the newest holder of its queued key is a round of that key that was proposed in view, it
+// shares the latches of their common queuedKeys instead of waiting for them, and returns that round. Any other request for the key thus ends
+// the sharing.
+func (t *latchTable) acquireRoundLatches(expired <-chan struct{}, keys [][]byte, queuedKeys mvcc.QueuedKeys, view *rangeView) (
 	guard *latchGuard, previous *proposedRound,
 ) {
 	guard = newLatchGuard(keys)
 	var predecessors []chan struct{}
 	t.lockTable()
+	var sharedGuard *latchGuard
+	if queuedKey := queuedKeys[0]; queuedKey != nil {
+		if holder := t.newest[xxhash.Sum64(queuedKey)]; holder != nil {
+			if round := holder.proposed.Load(); round != nil && round.view == view && bytes.Equal(round.keys[0], queuedKey) {
+				sharedGuard, previous, guard.sharedRelease = holder, round, holder.watchRelease()
+			}
+		}
+	}
 	for index, hash := range guard.hashes {
 		if holder := t.newest[hash]; holder != nil && holder != guard {
-			round := holder.proposed.Load()
-			if round != nil && round.view == view && bytes.Equal(round.key, queuedKey) && bytes.Equal(keys[index], queuedKey) {
-				previous, guard.sharedRelease = round, holder.watchRelease()
-			} else {
+			if holder != sharedGuard || queuedKeys.FindKey(keys[index]) < 0 || previous.keys.FindKey(keys[index]) < 0 {
 				predecessors = append(predecessors, holder.watchRelease())
 			}
 		}

@@ -34,9 +34,9 @@ type operationsCall struct {
 	prewrite  pb.PrewriteRequest
 	rows      sequencedRows
 
-	queuedIndex  int // In keys, or -1. The remaining fields of this block are valid only with a queued key.
+	queuedKeys   mvcc.QueuedKeys // The remaining fields of this block are valid only with a queued key.
 	queuedHash   reservation.KeyHash
-	queuedValue  queuedValue
+	queuedValues queuedValues
 	expired      <-chan struct{} // Closed once the call must join no command.
 	leaderSignal chan bool       // Ends the wait in the queue: with true to run the next round, and with false once roundError is set.
 	roundError   error
@@ -57,6 +57,9 @@ type queuedValue struct {
 	batch.Value
 	commitTS kv.Timestamp // uncommittedTS if an earlier request has produced it, and is not applied yet.
 }
+
+// queuedValues has an element for each of mvcc.QueuedKeys.
+type queuedValues [len(mvcc.QueuedKeys{})]queuedValue
 
 const uncommittedTS = ^kv.Timestamp(0)
 
@@ -120,7 +123,7 @@ func (s *store) executeOperations(
 			return err
 		}
 	}
-	if c.queuedIndex >= 0 {
+	if c.getQueuedKey() != nil {
 		err = c.commitInQueue(ctx)
 	} else {
 		err = c.executeAlone(ctx)
@@ -148,19 +151,24 @@ func (c *operationsCall) executeAlone(ctx context.Context) error {
 	}
 }
 
-// findQueuedKey sets queuedIndex and queuedHash. It rejects a request whose error would otherwise fail a whole round.
+// findQueuedKey sets queuedKeys and queuedHash. It rejects a request whose error would otherwise fail a whole round.
 func (c *operationsCall) findQueuedKey() error {
-	number := int(c.request.QueuedOperationNumber)
-	if c.queuedIndex = -1; number == 0 {
+	number, companionNumber := int(c.request.QueuedOperationNumber), int(c.request.CompanionOperationNumber)
+	if number == 0 {
 		return nil
 	}
-	isPrimaryKey := func(key []byte) bool { return bytes.Equal(key, c.request.PrimaryKey) }
-	if !c.isPrimary || number > len(c.plan.KeyIndexes) || c.plan.HasSequencedInserts() || !slices.ContainsFunc(c.keys, isPrimaryKey) ||
-		isPrimaryKey(c.request.Operations[number-1].Key) {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "queued_operation_number=%d of %d: expected a commit without a sequenced insert, "+
-			"in which another operation has primary_key=%.64q", number, len(c.plan.KeyIndexes), c.request.PrimaryKey)
+	operations := c.request.Operations
+	if max(number, companionNumber) <= len(operations) {
+		if c.queuedKeys[0] = operations[number-1].Key; companionNumber != 0 {
+			c.queuedKeys[1] = operations[companionNumber-1].Key
+		}
 	}
-	c.queuedIndex = c.plan.KeyIndexes[number-1]
+	isPrimaryKey := func(key []byte) bool { return bytes.Equal(key, c.request.PrimaryKey) }
+	if !c.isPrimary || bytes.Equal(c.queuedKeys[0], c.queuedKeys[1]) || !slices.ContainsFunc(c.keys, isPrimaryKey) ||
+		c.queuedKeys.FindKey(c.request.PrimaryKey) >= 0 {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "queued_operation_number=%d and companion_operation_number=%d of %d: expected "+
+			"different keys of a commit in which another operation has primary_key=%.64q", number, companionNumber, len(operations), c.request.PrimaryKey)
+	}
 	c.queuedHash = reservation.HashKey(c.getQueuedKey())
 	if c.request.HasHotPartner { // The anchor of a pair identifies its partner.
 		c.ranks.RecordPartner(c.queuedHash, reservation.HashKey(c.request.PrimaryKey))
@@ -170,24 +178,22 @@ func (c *operationsCall) findQueuedKey() error {
 }
 
 // getQueuedKey returns nil for a request without one.
-func (c *operationsCall) getQueuedKey() []byte {
-	if c.queuedIndex < 0 {
-		return nil
-	}
-	return c.keys[c.queuedIndex]
-}
+func (c *operationsCall) getQueuedKey() []byte { return c.queuedKeys[0] }
 
 // isKeyHot reports whether key belongs in a commit queue. A secondary's lock would stall that queue for several round trips. The
 // primary's range takes no lasting lock, and the secondaries are already locked, so it rejects only a key that is also in use.
+// A counter is exempt while it is used together with the queued key, or with the partner that a pair has reserved.
 func (c *operationsCall) isKeyHot(key []byte) bool {
 	hash := reservation.HashKey(key)
-	if owner := c.request.ReservationOwner; owner != 0 && c.reservations.IsHolder(hash, owner) {
+	if owner := c.request.ReservationOwner; owner != 0 && (c.reservations.IsHolder(hash, owner) || c.plan.IsCounter(key)) {
 		return false
 	}
 	if !c.isPrimary {
 		return c.ranks.GetRank(hash) > 0
 	}
-	if view := c.replicas.findByKey(key); view == nil || bytes.Equal(key, c.getQueuedKey()) || !view.latches.isLatched(key) {
+	view := c.replicas.findByKey(key)
+	if view == nil || bytes.Equal(key, c.getQueuedKey()) || !view.latches.isLatched(key) ||
+		bytes.Equal(key, c.queuedKeys[1]) && view.latches.isLatched(c.getQueuedKey()) {
 		return false
 	}
 	c.ranks.RecordContention(hash)
@@ -226,7 +232,7 @@ func (c *operationsCall) evaluatePrewrite(view *rangeView, effects *mvcc.Effects
 		return c.rows.err
 	case !isSuccess && c.response.FailedOperation == nil:
 		return c.response.Failure
-	case !isSuccess && c.queuedValue.commitTS > c.request.StartTs: // The values of the other ranges may not have held together with it.
+	case !isSuccess && max(c.queuedValues[0].commitTS, c.queuedValues[1].commitTS) > c.request.StartTs: // The values of the other ranges may not have held together with it.
 		return errKeyContended
 	case !isSuccess:
 		return c.checkSafePoint(c.request.StartTs)
@@ -241,7 +247,7 @@ func (c *operationsCall) evaluatePrewrite(view *rangeView, effects *mvcc.Effects
 	}
 	view.recordWriteAt(loadKey, keys)
 	view.recordWrittenSize(c.keys, size)
-	commitTS, lock, err := view.columns.EvaluateQueuedPrewrite(effects, &c.prewrite, minCommitTS, c.getQueuedKey())
+	commitTS, lock, err := view.columns.EvaluateQueuedPrewrite(effects, &c.prewrite, minCommitTS, c.queuedKeys)
 	if conflict, isCoded := errors.AsType[*pb.Error](err); isCoded && conflict.Code == pb.Code_CODE_WRITE_CONFLICT {
 		return c.rejectKey(conflict.Key)
 	}
@@ -261,14 +267,14 @@ func (c *operationsCall) evaluatePrewrite(view *rangeView, effects *mvcc.Effects
 		return errKeyContended
 	}
 	for index := range keys {
-		if index != c.queuedIndex && c.findForeignReservation(keys[index:index+1], c.request.ReservationOwner).key != nil {
+		if c.queuedKeys.FindKey(keys[index]) < 0 && c.findForeignReservation(keys[index:index+1], c.request.ReservationOwner).key != nil {
 			return c.rejectKey(keys[index])
 		}
 	}
 	return nil
 }
 
-// readValues fills values, for the keys that the batch reads. Each value but that of the queued key has held since the start timestamp, so the values of all
+// readValues fills values, for the keys that the batch reads. Each value but those of queuedKeys has held since the start timestamp, so the values of all
 // ranges held together when the first of them was read. The client relies on that to report a failed operation. A duplicate finds
 // the lock of its original and is rejected, so no operation is applied twice.
 func (c *operationsCall) readValues(view *rangeView, values []batch.Value) error {
@@ -277,13 +283,17 @@ func (c *operationsCall) readValues(view *rangeView, values []batch.Value) error
 		if !key.IsRead {
 			continue
 		}
-		latest := mvcc.LatestValue{Value: c.queuedValue.Bytes, Found: c.queuedValue.Found}
+		var latest mvcc.LatestValue
 		var lock *mvcc.Lock
 		var err error
-		if index != c.queuedIndex {
+		if queuedIndex := c.queuedKeys.FindKey(key.Key); queuedIndex < 0 {
 			latest, lock, err = view.columns.GetLatestValue(key.Key)
-		} else if c.queuedValue.commitTS > c.request.StartTs && c.queuedValue.commitTS != uncommittedTS {
-			c.ranks.RecordContention(c.queuedHash)
+		} else {
+			queued := c.queuedValues[queuedIndex]
+			latest = mvcc.LatestValue{Value: queued.Bytes, Found: queued.Found}
+			if queuedIndex == 0 && queued.commitTS > c.request.StartTs && queued.commitTS != uncommittedTS {
+				c.ranks.RecordContention(c.queuedHash)
+			}
 		}
 		switch {
 		case err != nil:

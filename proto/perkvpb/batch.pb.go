@@ -497,9 +497,12 @@ type OperationsRequest struct {
 	LockTtlMs   uint32                 `protobuf:"varint,4,opt,name=lock_ttl_ms,json=lockTtlMs,proto3" json:"lock_ttl_ms,omitempty"`
 	IsFirstStep bool                   `protobuf:"varint,5,opt,name=is_first_step,json=isFirstStep,proto3" json:"is_first_step,omitempty"` // No store has admitted the batch yet, so an overloaded one may reject it.
 	// Only for MethodCommitOperations: 0, or 1 + the index of an operation whose key is not primary_key. The request waits its turn on
-	// that key, which may be hot or have a commit above start_ts. It has no sequenced insert.
+	// that key, which may be hot or have a commit above start_ts.
 	QueuedOperationNumber uint32 `protobuf:"varint,210,opt,name=queued_operation_number,json=queuedOperationNumber,proto3" json:"queued_operation_number,omitempty"`
-	Priority              uint64 `protobuf:"fixed64,325,opt,name=priority,proto3" json:"priority,omitempty"` // As in ExecuteBatchRequest. A round waits for its key with the priority of its oldest request.
+	// Only with queued_operation_number: 0, or 1 + the index of an operation on a third key that the same requests change, such as
+	// the counter of a wallet's entries. The request uses that key in its turn too.
+	CompanionOperationNumber uint32 `protobuf:"varint,330,opt,name=companion_operation_number,json=companionOperationNumber,proto3" json:"companion_operation_number,omitempty"`
+	Priority                 uint64 `protobuf:"fixed64,325,opt,name=priority,proto3" json:"priority,omitempty"` // As in ExecuteBatchRequest. A round waits for its key with the priority of its oldest request.
 	// The next three fields are set by a store that has merged the batches of a pair. Its request may have up to 256 operations.
 	ReservationOwner uint64   `protobuf:"fixed64,320,opt,name=reservation_owner,json=reservationOwner,proto3" json:"reservation_owner,omitempty"` // A key that this owner has reserved may be hot.
 	BatchIds         []uint64 `protobuf:"fixed64,321,rep,packed,name=batch_ids,json=batchIds,proto3" json:"batch_ids,omitempty"`                  // Only for MethodCommitOperations. See PrewriteRequest.
@@ -576,6 +579,13 @@ func (x *OperationsRequest) GetIsFirstStep() bool {
 func (x *OperationsRequest) GetQueuedOperationNumber() uint32 {
 	if x != nil {
 		return x.QueuedOperationNumber
+	}
+	return 0
+}
+
+func (x *OperationsRequest) GetCompanionOperationNumber() uint32 {
+	if x != nil {
+		return x.CompanionOperationNumber
 	}
 	return 0
 }
@@ -1224,7 +1234,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x0fqueued_key_rank\x18\xd4\x01 \x01(\rR\rqueuedKeyRank\x12&\n" +
 	"\x0eis_overlapping\x18\xd2\x01 \x01(\bR\risOverlapping\x12<\n" +
 	"\x1acompeting_overlap_home_key\x18\xc6\x02 \x01(\fR\x17competingOverlapHomeKey\x121\n" +
-	"\x14has_many_competitors\x18\xc7\x02 \x01(\bR\x12hasManyCompetitors\"\x9d\x03\n" +
+	"\x14has_many_competitors\x18\xc7\x02 \x01(\bR\x12hasManyCompetitors\"\xdc\x03\n" +
 	"\x11OperationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x06R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1234,7 +1244,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"operations\x12\x1e\n" +
 	"\vlock_ttl_ms\x18\x04 \x01(\rR\tlockTtlMs\x12\"\n" +
 	"\ris_first_step\x18\x05 \x01(\bR\visFirstStep\x127\n" +
-	"\x17queued_operation_number\x18\xd2\x01 \x01(\rR\x15queuedOperationNumber\x12\x1b\n" +
+	"\x17queued_operation_number\x18\xd2\x01 \x01(\rR\x15queuedOperationNumber\x12=\n" +
+	"\x1acompanion_operation_number\x18\xca\x02 \x01(\rR\x18companionOperationNumber\x12\x1b\n" +
 	"\bpriority\x18\xc5\x02 \x01(\x06R\bpriority\x12,\n" +
 	"\x11reservation_owner\x18\xc0\x02 \x01(\x06R\x10reservationOwner\x12\x1c\n" +
 	"\tbatch_ids\x18\xc1\x02 \x03(\x06R\bbatchIds\x12'\n" +

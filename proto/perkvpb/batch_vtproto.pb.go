@@ -147,6 +147,7 @@ func (m *OperationsRequest) CloneVT() *OperationsRequest {
 	r.LockTtlMs = m.LockTtlMs
 	r.IsFirstStep = m.IsFirstStep
 	r.QueuedOperationNumber = m.QueuedOperationNumber
+	r.CompanionOperationNumber = m.CompanionOperationNumber
 	r.Priority = m.Priority
 	r.ReservationOwner = m.ReservationOwner
 	r.HasHotPartner = m.HasHotPartner
@@ -617,6 +618,9 @@ func (this *OperationsRequest) EqualVT(that *OperationsRequest) bool {
 		return false
 	}
 	if this.Priority != that.Priority {
+		return false
+	}
+	if this.CompanionOperationNumber != that.CompanionOperationNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1270,6 +1274,13 @@ func (m *OperationsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CompanionOperationNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompanionOperationNumber))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Priority != 0 {
 		i -= 8
@@ -2076,6 +2087,9 @@ func (m *OperationsRequest) SizeVT() (n int) {
 	}
 	if m.Priority != 0 {
 		n += 10
+	}
+	if m.CompanionOperationNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompanionOperationNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3458,6 +3472,25 @@ func (m *OperationsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Priority = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompanionOperationNumber", wireType)
+			}
+			m.CompanionOperationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompanionOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5859,6 +5892,25 @@ func (m *OperationsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Priority = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompanionOperationNumber", wireType)
+			}
+			m.CompanionOperationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompanionOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

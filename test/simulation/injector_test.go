@@ -85,6 +85,7 @@ func (s *simulation) injectFaults(random *rand.Rand) {
 	group.Go(func() { s.splitWallets(ctx) })
 	group.Go(func() { s.deleteSpans(ctx) })
 	group.Go(func() { s.sendBursts(ctx) })
+	group.Go(func() { s.sendSequencedBursts(ctx) })
 	group.Go(func() { s.sendExpiringWrites(ctx) })
 	group.Go(func() { s.sendBlindWrites(ctx) })
 	group.Go(func() { s.revertWindows(ctx) })

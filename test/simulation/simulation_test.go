@@ -231,6 +231,9 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 		case index == 2:
 			ctx = batch.WithPairs(ctx, 0.75)
 		}
+		if index != 1 && s.seed%4 != 0 {
+			ctx = batch.WithSequencedRounds(ctx)
+		}
 		database, err := s.cluster.NewClient(ctx, getClientHost(index))
 		s.requireNoError("connect a client", err)
 		config.Seed = s.seed*clientCount + uint64(index)

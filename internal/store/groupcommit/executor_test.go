@@ -53,14 +53,14 @@ func TestMalformedRequestIsRefused(t *testing.T) {
 }
 
 func TestMalformedPairIsRejected(t *testing.T) {
-	operations := []*pb.BatchOperation{{Key: []byte("queued")}, {Key: []byte("partner")}, {Key: []byte("queued"), ResultIndexes: []int64{0}}}
+	operations := []*pb.BatchOperation{{Key: []byte("queued")}, {Key: []byte("partner")}, {Key: []byte("queued"), ResultIndexes: []int64{-1}}}
 	for name, request := range map[string]*pb.ExecuteBatchRequest{
-		"no id":           {Operations: operations[:2], PartnerOperationNumber: 2, SharedHomeKey: []byte("anchor")},
-		"partner number":  {BatchId: 1, Operations: operations[:2], PartnerOperationNumber: 3, SharedHomeKey: []byte("anchor")},
-		"home index":      {BatchId: 1, Operations: operations[:2], PartnerOperationNumber: 2, HomeIndex: 2, SharedHomeKey: []byte("anchor")},
-		"one key":         {BatchId: 1, Operations: operations[:2], PartnerOperationNumber: 1, SharedHomeKey: []byte("anchor")},
-		"appended result": {BatchId: 1, Operations: operations, PartnerOperationNumber: 2, SharedHomeKey: []byte("anchor")},
-		"no anchor":       {BatchId: 1, Operations: operations[:2], PartnerOperationNumber: 2},
+		"no id":          {Operations: operations[:2], PartnerOperationNumber: 2, SharedHomeKey: []byte("anchor")},
+		"partner number": {BatchId: 1, Operations: operations[:2], PartnerOperationNumber: 3, SharedHomeKey: []byte("anchor")},
+		"home index":     {BatchId: 1, Operations: operations[:2], PartnerOperationNumber: 2, HomeIndex: 2, SharedHomeKey: []byte("anchor")},
+		"one key":        {BatchId: 1, Operations: operations[:2], PartnerOperationNumber: 1, SharedHomeKey: []byte("anchor")},
+		"result index":   {BatchId: 1, Operations: operations, PartnerOperationNumber: 2, SharedHomeKey: []byte("anchor")},
+		"no anchor":      {BatchId: 1, Operations: operations[:2], PartnerOperationNumber: 2},
 	} {
 		if err := new(Executor).ExecuteBatch(t.Context(), request, nil); !kv.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
 			t.Errorf("%s: err=%v: expected CODE_INVALID_ARGUMENT", name, err)

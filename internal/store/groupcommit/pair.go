@@ -114,7 +114,7 @@ func (e *Executor) executePair(ctx context.Context, request *pb.ExecuteBatchRequ
 	if request.BatchId == 0 || int(request.HomeIndex) >= len(operations) || int(request.PartnerOperationNumber) > len(operations) ||
 		!batch.IsSmall(operations) || !batch.IsMergeable(operations) || bytes.Equal(c.getQueuedKey(), c.getPartnerKey()) {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "batch has batch_id=%d, home_index=%d and partner_operation_number=%d of %d: "+
-			"expected an oracle timestamp, and two keys of a small batch without sequenced inserts or appended results",
+			"expected an oracle timestamp, and two keys of a small batch",
 			request.BatchId, request.HomeIndex, request.PartnerOperationNumber, len(operations))
 	}
 	if c.size, err = batch.ValidateOperations(operations); err != nil {

@@ -20,7 +20,8 @@ const (
 	slowElectionAttemptCount = 4
 	slowElectionTicks        = 40
 	// After queryAttemptCount failed campaigns, a candidate also asks whether its membership is out of date.
-	queryAttemptCount = 2
+	queryAttemptCount    = 2
+	crossingAttemptCount = 2 // See admitCrossingPreVote.
 )
 
 // election is the state with which a replica that does not lead decides when to campaign.
@@ -208,10 +209,8 @@ func (g *Group) admitPreVote(m *message) bool {
 			f.requestHeartbeat()
 		}
 		return false
-	case g.role == raft.StatePreCandidate && m.term == g.term+1 && g.loop.tickCount <= g.election.campaignTick+1:
-		// Two pre-votes that cross would both succeed and then split the vote. The lower id wins unless its log is behind.
-		lastTerm, _ := g.log.Term(g.lastIndex)
-		return m.from < g.replicaID || m.logTerm > lastTerm || m.logTerm == lastTerm && m.index > g.lastIndex
+	case g.role == raft.StatePreCandidate && m.term == g.term+1:
+		return g.admitCrossingPreVote(m)
 	case m.term <= g.term || g.leaderID == 0:
 	case m.from == g.leaderID || m.term > g.term+1 || !g.isLeaderHealthy(suspectTicks):
 		g.forgetLeader()
@@ -222,6 +221,24 @@ func (g *Group) admitPreVote(m *message) bool {
 		return false
 	}
 	return true
+}
+
+// admitCrossingPreVote decides between the pre-vote m and that of this replica, which would both succeed and then split the vote. The
+// lower id wins unless its log is behind. Stalled nodes deliver a pre-vote late, so that holds throughout the first crossingAttemptCount
+// campaigns. Later ones may lack a quorum that the other candidate has.
+func (g *Group) admitCrossingPreVote(m *message) bool {
+	e := &g.election
+	lastTerm, _ := g.log.Term(g.lastIndex)
+	isRecent := g.loop.tickCount <= e.campaignTick+1
+	if m.from < g.replicaID || m.logTerm > lastTerm || m.logTerm == lastTerm && m.index > g.lastIndex ||
+		!isRecent && e.attemptCount > crossingAttemptCount {
+		return true
+	}
+	// The other candidate may have lost or ignored this replica's pre-vote. g.role omits the responses of the current turn.
+	if !isRecent && g.ensureRaft().BasicStatus().RaftState == raft.StatePreCandidate {
+		g.startCampaign()
+	}
+	return false
 }
 
 // repeatIgnoredPreVote responds to a candidate that noticed the loss of the leader just before this replica. It would otherwise wait

@@ -19,3 +19,8 @@
 - **Repeated** on a shared disk: from 4 to 4, 6 to 16.5, 7 to 6.5 and 10 to 4.5 ms.
 - **Fix:** none. With six stores, no run missed the target.
 - **Repeated** on 3 vCPUs: from 12 to 22, 9 to 16 and 21 to 16 ms on a shared disk, and from 9 to 11, 8 to 9 and 11 to 6 ms on a tmpfs. That supports the tail of the remaining follower's syncs as the cause.
+
+## Both in virtual time
+With 3 stores, 500 transfers/s, round trips of 1 ms and syncs that take no time, the p99 was 5.7 ms before either fault. It was 5.7 ms again from the fourth second of the starvation, and 5.8 ms from the fifth of the
+partition, in one run each. Once the store has lost its leaders, no timeout, probe or choice of follower adds to the p99, which leaves the syncs and the CPUs of the two other stores. Until then the starved store
+raised it to 184 ms, and the forwarding to 7.6 ms.

@@ -24,6 +24,8 @@ All gain about 11%, and they do not add up. The chosen one delays nothing. It us
 A slack saves more CPU time, but setting it for one thread needs `CAP_SYS_NICE`, and the threads that the monitor starts inherit it. It would also let each read from the disk keep its processor
 for up to 2 ms. For all threads it lengthens every timer, and the sleep of a thread that steals work.
 
+The effect below saturation was not compared directly. With the change, 30,000 transfers/s on 3 stores had 0.7 to 3.1% of the reads above 5 ms on five quiet hosts, and 29% on a contended one.
+
 ## Without a gain
 In six other clusters, with the median rate over that of the unchanged build:
 
@@ -56,3 +58,6 @@ Interactive transfers on 3 stores ran at 67,149, 69,094 and 71,848 against 57,55
 
 The target needs 30% less CPU time in all processes. Before the change, the stores' profile had sockets at 20%, the scheduler at 8%, the log at 8%, applying at 14% and scans at 5.5%, and no function outside the kernel above
 3%. Fewer socket writes did not raise the rate, because the 4,096 callers then wait for the writes. Serving the fast path a frame at a time was not built: the workers' own cost is about 2% of that profile.
+
+The comparison with PostgreSQL was repeated only on a machine whose host withheld 6 to 8 vCPUs, and says nothing about the target of 7 times. perkv committed 3,880, 3,369 and 3,324 transfers/s, and
+PostgreSQL 1,432, 1,363 and 1,461: a sixteenth and a seventh of their [usual rates](client-cpu.md#against-postgresql). On that machine, `469ac2b4` had 3,909, 3,703 and 3,913, alternately with 3,702, 3,420 and 4,978.

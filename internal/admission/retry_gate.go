@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// freeRetryCount is the number of a call's retries after an overload that need no token while no other call waits for one. They
-	// keep their slot, so the limit paces them.
-	freeRetryCount = 2
+	// A call's first retries after an overload need no token while no other call waits for one. They keep their slot, so the limit
+	// paces them. The backoffs of freeFullQueueCount retries outlast a queue that a burst has filled for some milliseconds.
+	freeRejectionCount, freeFullQueueCount = 2, 6
 	// After those, a call waits for its store's budget only behind fewer calls than minRejectedWaiterCount, which slows a closed loop
 	// down instead of failing its calls, or than the client finishes in rejectedWaitTime.
 	minRejectedWaiterCount = 2000
@@ -56,16 +56,18 @@ func (l *Limiter) NewRetryGate() RetryGate {
 // AdmitRetry waits until the request may be repeated or ctx ends. It returns false if the call must fail instead.
 // Only FailureRejection affects the calls of other scopes: it lowers the limit.
 func (g *RetryGate) AdmitRetry(ctx context.Context, next Retry) bool {
-	l, maxWaiterCount := g.exclusion.Limiter, burstWaiterCount
-	if next.Failure != FailureDelay {
+	l, maxWaiterCount, isFree := g.exclusion.Limiter, burstWaiterCount, false
+	switch next.Failure {
+	case FailureFullQueue:
 		g.overloadCount++
-	}
-	if next.Failure == FailureRejection {
-		if l.RecordRejection(next.Scope.StoreID); g.overloadCount > freeRetryCount {
+		isFree = g.overloadCount <= freeFullQueueCount
+	case FailureRejection:
+		l.RecordRejection(next.Scope.StoreID)
+		g.overloadCount++
+		if isFree = g.overloadCount <= freeRejectionCount; !isFree {
 			maxWaiterCount = max(int(float64(l.throughput.Load())*rejectedWaitTime.Seconds()), minRejectedWaiterCount)
 		}
 	}
-	isFree := next.Failure != FailureDelay && g.overloadCount <= freeRetryCount
 	g.account.selectBudget(next.Scope)
 	g.exclusion.SetExcluded(!isFree)
 	_ = retry.Sleep(ctx, next.Delay) // The next attempt reports the end of ctx.

@@ -5,7 +5,7 @@
 The [restart rules](restart-rules.md) were checked for fixed voters. Model-run testers lost commits beside an [unapplied membership](bugs/unapplied-membership-loses-a-commit.md) and a
 [removal](bugs/removal-gives-up-a-disk.md), and hung ranges beside [a drain](bugs/drain-onto-a-waiting-store.md) and [a missed move](bugs/unrelated-store-blocks-an-election.md). In each, a restarted store judged its
 quorums by a membership that was not the current one. These fixes are direct: the store still learns its memberships from its disk and from responses.
-[Recorded voters](recorded-voters.md) later removed the cause, and with it the rules for removed stores, lost former voters and promoted learners below.
+[Recorded voters](recorded-voters.md) later removed the cause, and with it the rule for promoted learners below. Those for removed stores and lost former voters now apply only before a finalization.
 
 ## Options
 

@@ -30,12 +30,15 @@ Only the last was built.
 | Make every change joint, with a barrier before its end | One rule. But the joint membership of four and five voters would tolerate only one old disk, where the range already lists five voters. |
 | **That, except that four voters and a learner count as the joint membership of its promotion** | The barrier precedes the direct promotion of the fifth voter, so two old disks are tolerated from its proposal on. |
 
-Nothing is gated: the position travels in the existing fence update, and the request has one optional field. A voter of the previous release ignores it and counts, and a leader of that release
+The barrier is not gated: the position travels in the existing fence update, and the request has one optional field. A voter of the previous release ignores it and counts, and a leader of that release
 appends no barrier, so the invariant holds once every store has the new binary, finalized or not. Meta's own group is unchanged, since its witnesses save positions before it acknowledges anything.
 
 ## What it replaces
 
-| Deleted rule | Why it is not needed |
+The first three rules apply only until `RecordedVoters` is active, and can be deleted once no supported release lacks the barrier. The other two are deleted. The first version deleted all five,
+which [lost a commit in a mixed cluster](bugs/move-by-the-previous-release.md).
+
+| Rule | Why it is not needed |
 | --- | --- |
 | Voters that include a removed store suspend a replica, which then queries its leader. Meta lists the removed stores for that. | Those voters have no quorum. |
 | A lost voter counts as awaited while any peer is | The same |
@@ -55,7 +58,7 @@ The rules for forgotten splits, unanswered leaders, unapplied memberships and pr
 | Two stores of four voters and a learner crash together, and one stays down | Served | Waits unless the learner has its replica and gives a promise. Three voters wait too. |
 | An old disk from just before the end of a move | Often undetected, and caught up | Detected, so the store rejoins under a new id, as it did for a disk that was 1 s older |
 
-A disk that lists a removed store, or a lost voter of three, no longer waits for unrelated stores.
+In a finalized cluster, a disk that lists a removed store, or a lost voter of three, no longer waits for unrelated stores.
 
 ## Cost
 

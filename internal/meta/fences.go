@@ -8,6 +8,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -29,8 +30,9 @@ func (l *leader) updateFences(
 	}
 	current := l.getState()
 	response.Record, response.Peers = current.GetFenceRecord(request.NodeId), current.ListStorePeers(request.NodeId)
-	response.LostPeers = current.ListLostStorePeers(request.NodeId)
+	response.LostPeers, response.RemovedNodeIds = current.ListLostStorePeers(request.NodeId), current.ListRemovedStoreIDs()
 	response.RecordedPosition, response.DownNodeIds = current.GetPosition(request.NodeId), current.ListDownStoreIDs()
+	response.AreVotersRecorded = current.IsActive(version.RecordedVoters)
 	return nil
 }
 

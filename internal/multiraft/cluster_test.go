@@ -49,6 +49,7 @@ type testNode struct {
 	peerFences       map[kv.NodeID]*pb.PeerFence    // The fences of requiredPeerIDs against the node.
 	returnedPeerID   kv.NodeID                      // The node counts this peer as lost, although it runs again.
 	recordedPosition atomic.Pointer[pb.LogPosition] // If not nil, it keeps the position of the last update for the next start.
+	removedPeerIDs   []kv.NodeID                    // The stores that meta lists as removed.
 	rejectsUpdates   atomic.Bool                    // Config.UpdateFences fails, as without meta.
 	fenceRecord      atomic.Pointer[pb.FenceRecord] // If not nil, it keeps the last update for the next start.
 	discardedPeerIDs sync.Map                       // Its keys are the PeerID of each recorded Discard.
@@ -184,6 +185,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 			}
 			response := &pb.UpdateFencesResponse{
 				IsApplied: true, Record: cmp.Or(n.fenceRecord.Load(), &pb.FenceRecord{}), RecordedPosition: n.recordedPosition.Load(),
+				RemovedNodeIds: n.removedPeerIDs, AreVotersRecorded: n.recordedPosition.Load() != nil,
 			}
 			for _, nodeID := range n.requiredPeerIDs {
 				if other := (&pb.StorePeer{NodeId: nodeID, Fence: n.peerFences[nodeID]}); nodeID == c.lostNodeID.Load() || nodeID == n.returnedPeerID {

@@ -74,7 +74,7 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 	if err != nil {
 		return nil, err
 	}
-	f.response.Store(response)
+	f.storeResponse(response)
 	f.downNodeIDs.Store(&response.DownNodeIds)
 	for _, fence := range response.Record.GetFences() {
 		f.fences[fence.NodeId] = fence
@@ -183,7 +183,7 @@ func (f *fencer) updateRecord(isStopping bool) error {
 	if err != nil {
 		return err
 	}
-	if f.response.Store(response); response.Record != nil {
+	if f.storeResponse(response); response.Record != nil {
 		return nil
 	}
 	f.saved, f.needsSync = nil, true // A recovery of meta has deleted the record, which must list the pending peers.
@@ -322,7 +322,7 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 		if err != nil {
 			return err
 		}
-		if f.response.Store(response); response.IsApplied {
+		if f.storeResponse(response); response.IsApplied {
 			f.saved = record
 			f.recordedSequence.Store(request.Position.Sequence)
 		}

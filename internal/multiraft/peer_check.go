@@ -21,8 +21,8 @@ import (
 // required. After an answer, the vote floors protect the entries that only the peer holds. A replica that continues without a
 // required voter also needs promises (term_promises.go), and a large group discounts provisional ends (provisional_ends.go)
 // and lost voters (lost_voters.go). A leader or candidate must have answered too (unanswered_leader.go), and unapplied
-// voters count as well (unapplied_memberships.go). Replaced voters have no quorum (recorded_voters.go). isSuspendedIn makes the decision.
-// Package restartmodel checks the rules for fixed voters.
+// voters count as well (unapplied_memberships.go). Replaced voters have no quorum (recorded_voters.go), except before an upgrade is
+// finalized (unrecorded_voters.go). isSuspendedIn makes the decision. Package restartmodel checks the rules for fixed voters.
 
 const (
 	positionQueryTimeout     = time.Second
@@ -51,6 +51,7 @@ type checkState struct {
 
 	lostRequiredNodeIDs []kv.NodeID // The peers with needsSubstitutes or wasLostBeforeRestart. Ascending.
 	awaitedNodeIDs      []kv.NodeID // The required peers that have not answered. Ascending.
+	removedNodeIDs      []kv.NodeID // The stores that no group includes any more. Ascending.
 }
 
 // startupGroup describes the last committed membership of a group at the start.
@@ -135,7 +136,7 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	next := &checkState{
 		peers: maps.Clone(previous.peers), startupGroups: previous.startupGroups,
 		reportedVoters: previous.reportedVoters, reportedTerms: previous.reportedTerms,
-		round: previous.round, groupRounds: previous.groupRounds,
+		round: previous.round, groupRounds: previous.groupRounds, removedNodeIDs: previous.removedNodeIDs,
 	}
 	modify(next)
 	next.requireSubstitutes()
@@ -422,7 +423,7 @@ func (g *Group) lacksAnswers(state *checkState, voters *voterSet) bool {
 	}
 	// The replica cannot learn a newer membership from a leader while it is suspended. Its floors cover the older ones.
 	newest, voters := g.getNewestVoters(state, voters), voters.getRestartVoters()
-	if g.mayHaveNewerVoters(state, newest) {
+	if g.hasRemovedVoter(state, newest) || g.mayHaveNewerVoters(state, newest) {
 		return true
 	}
 	if !g.hasUnknownMajority(state, newest) {
@@ -438,6 +439,7 @@ func (s *checkState) isUnconfirmed(groupID uint64, voters *voterSet) bool {
 
 // hasUnknownMajority reports whether the replica may have formed a majority of voters whose logs it does not know.
 func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
+	mayBeReplaced := !g.host.areVotersRecorded() && state.isUnconfirmed(g.id, voters)
 	unknownMask, suspectMask, isInDoubt := voters.selfMask, state.getProvisionalMask(g.id, voters), false
 	for i, p := range voters.peers {
 		if p == nil {
@@ -447,9 +449,11 @@ func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
 		switch {
 		case !isQueried: // The peer is newer than the restart, or is removed.
 		case result.ends == nil || state.isEndOutdated(result, g.id):
-			unknownMask, isInDoubt = unknownMask|1<<i, isInDoubt || result.isRequired
-		case result.ends[g.id] == nil && g.host.fencer == nil && state.isUnconfirmed(g.id, voters):
-			// Without recorded positions, the disk may have lost the change that replaced this voter with the unanswered peer.
+			// A lost voter cannot report that an unanswered peer has replaced it.
+			isLost := mayBeReplaced && (result.needsSubstitutes || result.wasLostBeforeRestart)
+			unknownMask, isInDoubt = unknownMask|1<<i, isInDoubt || result.isRequired || isLost
+		case result.ends[g.id] == nil && mayBeReplaced:
+			// The disk may have lost the change that replaced this voter with the unanswered peer.
 			unknownMask, isInDoubt = unknownMask|1<<i, true
 		case result.isRequired && result.provisionalEnds[g.id].GetAwaitsVoter():
 			isInDoubt = true

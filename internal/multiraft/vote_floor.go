@@ -146,7 +146,7 @@ func (g *Group) admitAfterRestart(m *message) bool {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, msgCommitNotice, raftpb.MsgTimeoutNow:
 		// A term below the replica's own gets the rejection that deposes the sender.
 		return m.term < g.term || !g.host.queryUnansweredLeader(kv.GetNodeID(m.from)) && !g.mayHaveForgottenPromotion(m.from) &&
-			g.maySupportTerm(g.voters, m.term)
+			!g.queryLeaderOfNewerVoters(kv.GetNodeID(m.from)) && g.maySupportTerm(g.voters, m.term)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		return !g.mayAwaitUnknownVoter(m) && !g.queryUnansweredCandidate(kv.GetNodeID(m.from)) && !g.isSuspended(g.voters) &&
 			(m.kind == raftpb.MsgPreVote || m.term > g.getForgottenTerm())

@@ -23,6 +23,6 @@
   | While any peer is awaited, a lost voter that was needed counts like an awaited one | Among three replicas, the lost store was a former voter, and the awaited one had replaced it | `TestOldDiskThatListsALostFormerVoterWaitsForTheCurrentVoters` |
   | A split that may precede the restart needs the promises beside a lost voter too | The old disk lacked the split, so its new replica counted as one that had joined later | `TestCommitOfALostLeaderSurvivesInAForgottenSplit` |
 
-- **Since then,** [recorded voters](../recorded-voters.md) have replaced the first rule of each table. `TestOldDiskThatListsAnAbsentFormerVoterWaitsForTheCurrentVoters` runs both schedules.
+- **Since then,** [recorded voters](../recorded-voters.md) have replaced the first rule of each table in a finalized cluster. `TestOldDiskThatListsAnAbsentFormerVoterWaitsForTheCurrentVoters` runs both schedules.
 - **Test:** `TestRemovalOfTheOnlyHolderOfACommitKeepsItsDisk`, `TestAwaitedStoreCanBeDeclaredLostDuringItsRemoval`, `TestRemovalOfAReplacedStoreKeepsTheWaitForIt`. Each test here fails without its rule.
 - **Cost:** a range that waits for a dead store now needs `declare-lost` as well. See [the longer waits](../changing-voters-and-restarts.md#what-waits-longer).

@@ -371,15 +371,17 @@ func (x *StorePeer) GetFence() *PeerFence {
 }
 
 type UpdateFencesResponse struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	IsApplied        bool                   `protobuf:"varint,1,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
-	Record           *FenceRecord           `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	RecordedPosition *LogPosition           `protobuf:"bytes,3,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"`
-	Peers            []*StorePeer           `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
-	LostPeers        []*StorePeer           `protobuf:"bytes,140,rep,name=lost_peers,json=lostPeers,proto3" json:"lost_peers,omitempty"` // The stores that peers omits because they are lost.
-	DownNodeIds      []uint32               `protobuf:"varint,5,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	IsApplied         bool                   `protobuf:"varint,1,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
+	Record            *FenceRecord           `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	RecordedPosition  *LogPosition           `protobuf:"bytes,3,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"`
+	Peers             []*StorePeer           `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
+	LostPeers         []*StorePeer           `protobuf:"bytes,140,rep,name=lost_peers,json=lostPeers,proto3" json:"lost_peers,omitempty"` // The stores that peers omits because they are lost.
+	DownNodeIds       []uint32               `protobuf:"varint,5,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
+	RemovedNodeIds    []uint32               `protobuf:"varint,250,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`   // The stores that no range includes any more. Ascending.
+	AreVotersRecorded bool                   `protobuf:"varint,251,opt,name=are_voters_recorded,json=areVotersRecorded,proto3" json:"are_voters_recorded,omitempty"` // Every store records log positions before a change of the voters ends.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UpdateFencesResponse) Reset() {
@@ -452,6 +454,20 @@ func (x *UpdateFencesResponse) GetDownNodeIds() []uint32 {
 		return x.DownNodeIds
 	}
 	return nil
+}
+
+func (x *UpdateFencesResponse) GetRemovedNodeIds() []uint32 {
+	if x != nil {
+		return x.RemovedNodeIds
+	}
+	return nil
+}
+
+func (x *UpdateFencesResponse) GetAreVotersRecorded() bool {
+	if x != nil {
+		return x.AreVotersRecorded
+	}
+	return false
 }
 
 // DeclareNodeLostRequest lets restarted nodes vote without an answer from node_id, which is down.
@@ -530,7 +546,7 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\x0fformer_node_ids\x18\x04 \x03(\rR\rformerNodeIds\"T\n" +
 	"\tStorePeer\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12.\n" +
-	"\x05fence\x18\x02 \x01(\v2\x18.perkv.cluster.PeerFenceR\x05fence\"\xc8\x02\n" +
+	"\x05fence\x18\x02 \x01(\v2\x18.perkv.cluster.PeerFenceR\x05fence\"\x9c\x03\n" +
 	"\x14UpdateFencesResponse\x12\x1d\n" +
 	"\n" +
 	"is_applied\x18\x01 \x01(\bR\tisApplied\x122\n" +
@@ -539,7 +555,9 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\x05peers\x18\x04 \x03(\v2\x18.perkv.cluster.StorePeerR\x05peers\x128\n" +
 	"\n" +
 	"lost_peers\x18\x8c\x01 \x03(\v2\x18.perkv.cluster.StorePeerR\tlostPeers\x12\"\n" +
-	"\rdown_node_ids\x18\x05 \x03(\rR\vdownNodeIdsJ\x06\b\xfa\x01\x10\xfb\x01\"1\n" +
+	"\rdown_node_ids\x18\x05 \x03(\rR\vdownNodeIds\x12)\n" +
+	"\x10removed_node_ids\x18\xfa\x01 \x03(\rR\x0eremovedNodeIds\x12/\n" +
+	"\x13are_voters_recorded\x18\xfb\x01 \x01(\bR\x11areVotersRecorded\"1\n" +
 	"\x16DeclareNodeLostRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeIdB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 

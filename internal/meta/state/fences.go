@@ -36,6 +36,16 @@ func (s State) ListLostStorePeers(nodeID kv.NodeID) []*pb.StorePeer {
 	return s.listStorePeers(nodeID, true)
 }
 
+// ListRemovedStoreIDs returns the stores that no range includes any more, in ascending order.
+func (s State) ListRemovedStoreIDs() (nodeIDs []kv.NodeID) {
+	for _, node := range s.Nodes {
+		if !node.IsMeta && node.Phase == pb.NodePhase_NODE_PHASE_REMOVED {
+			nodeIDs = append(nodeIDs, node.NodeId)
+		}
+	}
+	return nodeIDs
+}
+
 func (s State) listStorePeers(nodeID kv.NodeID, isLost bool) (peers []*pb.StorePeer) {
 	for store := range s.ListStores() {
 		if store.NodeId == nodeID || s.IsNodeLost(store.NodeId) != isLost {

@@ -1,0 +1,51 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A node of the previous release ends a change of the voters without the records of recorded_voters.go. Until meta reports that
+// none is left, a replica therefore looks for signs that its voters were replaced: in this file, and in hasUnknownMajority.
+//
+// A store is removed once every group has committed a membership without it, so no restarted node waits for it. An old disk may
+// still list it. For example, B lists A, B and C, but A and B have since replaced A with D, and committed an entry with D. Only the
+// absence of A would have kept B and the lagging C from electing a leader.
+//
+// Invariant: while a required peer has not answered, a replica whose newest known voters include a removed store is suspended. An
+// answer that names the current voters ends that.
+
+func (h *Host) areVotersRecorded() bool {
+	return h.fencer != nil && h.fencer.response.Load().GetAreVotersRecorded()
+}
+
+func (s *checkState) isRemoved(nodeID kv.NodeID) bool {
+	_, isFound := slices.BinarySearch(s.removedNodeIDs, nodeID)
+	return isFound
+}
+
+// hasRemovedVoter reports whether voters include the local replica and a removed store, and may still have a quorum.
+func (g *Group) hasRemovedVoter(state *checkState, voters *voterSet) bool {
+	return voters.selfMask != 0 && !g.host.areVotersRecorded() &&
+		slices.ContainsFunc(voters.peers, func(p *peer) bool { return p != nil && state.isRemoved(p.nodeID) })
+}
+
+// queryLeaderOfNewerVoters reports whether the invariant suspends the replica, and then requests a query of leaderID.
+func (g *Group) queryLeaderOfNewerVoters(leaderID kv.NodeID) bool {
+	state := g.host.peerCheck.state.Load()
+	if !state.hasUnansweredPeer || !g.hasRemovedVoter(state, g.getNewestVoters(state, g.voters)) {
+		return false
+	}
+	g.host.getPeer(leaderID).requestQuery()
+	return true
+}
+
+// storeResponse publishes the removed stores of response before response itself, which ends the wait for them.
+func (f *fencer) storeResponse(response *pb.UpdateFencesResponse) {
+	if check := &f.host.peerCheck; len(response.RemovedNodeIds) > len(check.state.Load().removedNodeIDs) {
+		check.updateState(func(state *checkState) { state.removedNodeIDs = response.RemovedNodeIds })
+	}
+	f.response.Store(response)
+}

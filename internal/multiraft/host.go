@@ -184,6 +184,9 @@ func OpenHost(config Config) (*Host, error) {
 		FS: config.FS, Directory: config.Directory, ClusterID: config.ClusterID, Logger: h.logger,
 		SegmentSize: config.LogSegmentSize, CacheSize: config.LogCacheSize, OnFailure: h.stopWithError,
 	}
+	if config.MaxLogSize > maxSmallLogSize {
+		logConfig.ReusedSize = config.MaxLogSize / 2 // A truncation releases about that much at once.
+	}
 	logConfig.OnSync = func(latency time.Duration) { config.Pool.Events.RecordDiskDelay(event.CauseLogSync, latency) }
 	log, err := wal.Open(logConfig)
 	if errors.Is(err, wal.ErrCorrupt) {

@@ -22,6 +22,8 @@ const (
 	maxGroupEntryCount    = 200_000 // A group with more entries keeps half as many.
 	maxRewriteSize        = 64 << 20
 	groupsPerTask         = 128
+	// A log up to maxSmallLogSize returns the space that a truncation releases. A larger one reuses those segments.
+	maxSmallLogSize = 1 << 30
 )
 
 // runTruncation checkpoints the state machines, and truncates the log as far as its size requires. The rest stays, so

@@ -55,6 +55,9 @@ type Config struct {
 	SegmentSize int64 // 0 selects the default of 32 MiB. At least 32 KiB, at most 1 GiB.
 	CacheSize   int64 // Bound on the bytes of durable entries kept in memory. 0 selects the default of 64 MiB.
 	Logger      *slog.Logger
+	// ReusedSize is the size of the released segments that are kept as spares, as far as it exceeds maxSpareCount segments and
+	// the live segments are as large. Deleting them and zero-filling new ones would write those bytes twice.
+	ReusedSize int64
 	// OnFailure is called once if a write, a sync or the read of an entry fails. No Sync callback runs afterwards.
 	// It runs on the goroutine of the Sync callbacks, so it must not block or call Close.
 	OnFailure func(error)

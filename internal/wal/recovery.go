@@ -79,7 +79,7 @@ func (l *Log) listOrCreateSegments() ([]uint32, error) {
 	if err := fs.RemoveAll(l.config.getTemporaryPath()); err != nil {
 		return nil, err
 	}
-	l.recycler.spares = make(chan segmentFile, max(maxSpareCount, len(numbers)))
+	l.recycler.spares = make(chan segmentFile, max(maxSpareCount, l.config.getReusedCount(), len(numbers)))
 	if len(numbers) > 0 {
 		return numbers, l.config.syncDirectory()
 	}

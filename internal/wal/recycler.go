@@ -16,7 +16,7 @@ import (
 
 const (
 	minSpareCount = 2 // Below this count, new files are zero-filled.
-	maxSpareCount = 8 // At this count, released files are deleted.
+	maxSpareCount = 8 // At this count, released files are deleted, unless Config.ReusedSize allows more.
 	// temporaryName is the name of a file while it has no valid header.
 	temporaryName = "spare.tmp"
 	fillChunkSize = 32 << 10
@@ -44,6 +44,8 @@ func (c *Config) getSegmentPath(number uint32) string {
 }
 
 func (c *Config) getTemporaryPath() string { return c.FS.PathJoin(c.Directory, temporaryName) }
+
+func (c *Config) getReusedCount() int { return int(c.ReusedSize / c.SegmentSize) }
 
 func (c *Config) syncDirectory() error { return fsutil.SyncDirectory(c.FS, c.Directory) }
 
@@ -113,6 +115,12 @@ func (r *recycler) closeSpares() (err error) {
 	return err
 }
 
+// getSpareLimit returns the number of spares at which a released segment is deleted.
+func (r *recycler) getSpareLimit() int {
+	liveCount := int(r.nextNumber-r.firstLiveSegment.Load()) - len(r.spares)
+	return max(maxSpareCount, min(r.config.getReusedCount(), liveCount))
+}
+
 func (r *recycler) recycleOldest() error {
 	fs, path := r.config.FS, r.config.getSegmentPath(r.oldestNumber)
 	info, err := fs.Stat(path)
@@ -123,7 +131,7 @@ func (r *recycler) recycleOldest() error {
 		return err
 	}
 	// A rename can need space for the directory. Deletion is the fallback, and frees that space.
-	isReused := len(r.spares) < maxSpareCount && info.Size() == r.config.SegmentSize
+	isReused := len(r.spares) < r.getSpareLimit() && info.Size() == r.config.SegmentSize
 	if isReused {
 		err = fs.Rename(path, r.config.getTemporaryPath())
 	}

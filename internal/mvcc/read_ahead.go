@@ -22,6 +22,9 @@ const (
 	// misses cost most. One in inlineReadAheadInterval misses of a range then runs a read-ahead itself, unless
 	// it holds latches. See journal/aged-latency.md.
 	inlineReadAheadInterval = 8
+	// After a restart, the misses alone can take most processors. One in extraReadAheadInterval misses of a range therefore
+	// starts a read-ahead within extraReadAheadFactor times that limit, so that they get more CPU time than the misses do.
+	extraReadAheadInterval, extraReadAheadFactor = 8, 8
 )
 
 var areBackgroundReadsEager bool
@@ -40,9 +43,12 @@ func (l *readAheadLimiter) initialize() {
 	l.maxRunningCount = int32(max(runtime.GOMAXPROCS(0)/readAheadProcessorDivisor, 1))
 }
 
-func (l *readAheadLimiter) tryAcquireSlot() bool {
-	count := l.runningCount.Load()
-	return count < l.maxRunningCount && l.runningCount.CompareAndSwap(count, count+1)
+func (l *readAheadLimiter) tryAcquireSlot(isExtra bool) bool {
+	count, maxCount := l.runningCount.Load(), l.maxRunningCount
+	if isExtra {
+		maxCount *= extraReadAheadFactor
+	}
+	return count < maxCount && l.runningCount.CompareAndSwap(count, count+1)
 }
 
 // startReadAhead follows a miss on key, whose value fits the free space of the version cache. It waits for a read-ahead
@@ -51,7 +57,7 @@ func (r *Range) startReadAhead(key []byte, mayWait bool) {
 	e, missCount := r.engine, r.smallMissCount.Add(1)
 	switch {
 	case missCount < readAheadMissCount && !areBackgroundReadsEager:
-	case e.readAheads.tryAcquireSlot():
+	case e.readAheads.tryAcquireSlot(missCount%extraReadAheadInterval == 0):
 		startKey := kv.GetNextKey(key)
 		e.background.Go(func() {
 			defer e.readAheads.runningCount.Add(-1)

@@ -42,7 +42,7 @@ func runBenchSession(
 		return err
 	}
 	if memorySize, err := process.GetMemorySize(); err == nil {
-		headroom := min(memorySize/16, maxClientHeapHeadroom) / int64(processCount)
+		headroom := min(memorySize/16/int64(processCount), maxClientHeapHeadroom)
 		process.AdviseHugePages(headroom)
 		process.SetHeapHeadroom(headroom)
 	}

@@ -101,6 +101,9 @@ func (g *guardedFS) Remove(name string) error {
 	if err := g.health.getFailure(); err != nil {
 		return err
 	}
+	if IsTableFile(name) {
+		return g.health.removeTable(g.FS, name)
+	}
 	return g.FS.Remove(name)
 }
 

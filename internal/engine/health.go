@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/syncutil"
 )
@@ -41,6 +42,8 @@ type healthMonitor struct {
 	isBusy        func() bool
 	getWorkTime   func(startTime time.Time) time.Duration
 	wasOverloaded func() bool
+	isDiskFull    func() bool
+	yieldCPU      func()
 
 	failure   atomic.Pointer[error]
 	failed    chan struct{} // Closed once failure is set.
@@ -72,8 +75,8 @@ func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
 	return &healthMonitor{
 		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure, isBusy: config.IsBusy,
 		getWorkTime:   config.GetWorkTime,
-		wasOverloaded: config.WasOverloaded,
-		failed:        make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
+		wasOverloaded: config.WasOverloaded, isDiskFull: config.IsDiskFull, yieldCPU: process.YieldCPU,
+		failed: make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
 		stall: writeStall{maxMemTableSize: MaxMemTableCount * config.GetMemTableSize()},
 		fill:  memTableFill{memTableSize: config.GetMemTableSize()},
 	}

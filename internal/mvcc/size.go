@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,6 +18,8 @@ const (
 	// smallVersionCount is the number of versions that can be read in about a millisecond.
 	smallVersionCount = 4096
 	maxBoundaryCount  = 512
+	// recordsPerMeasurementCheck is the number of records that a measurement visits between two readings of the clock.
+	recordsPerMeasurementCheck = 64
 )
 
 var errTooManyVersions = errors.New("range has too many versions to measure synchronously")
@@ -203,13 +204,14 @@ func (r *Range) measureVersions(maxVersionCount int64) (m measurement, err error
 		return m, err
 	}
 	defer closeIterator(captured.iterator, &err)
+	pacer := r.engine.db.NewMeasurementPacer()
 	err = captured.visitColumn(r.engine.lifetime, columnWrite, func(recordKey, value []byte, isNewKey bool) error {
 		if m.totals.count > maxVersionCount {
 			return errTooManyVersions
 		}
-		// Under overload each yield would cost a pass through a long run queue, and ranges would outgrow their splits.
-		if m.totals.count%rowsPerYield == rowsPerYield-1 && maxVersionCount > smallVersionCount && !r.engine.config.WasOverloaded() {
-			runtime.Gosched()
+		// Under overload each pause would cost a pass through a long run queue, and ranges would outgrow their splits.
+		if m.totals.count%recordsPerMeasurementCheck == 0 && maxVersionCount > smallVersionCount && !r.engine.config.WasOverloaded() {
+			pacer.CheckPause()
 		}
 		return m.addVersion(recordKey, value, isNewKey)
 	})

@@ -29,3 +29,14 @@ In an overload the first waiter of a FIFO queue is always near its deadline. A l
 
 The shedder needs no signal of its own for them. Threads that the kernel does not run keep their processors, so goroutines queue behind them. With three stores of 16 processors on two cores, and 15,000 transfers/s for 8 s,
 two of the stores rejected 15,000 and 37,000 requests. [The disk](bugs/cold-disk-serves-departed-callers.md) did need one.
+
+## One overloaded key
+
+Three stores and three meta members shared two cores of a host that withheld about a quarter of their time. Eight client processes paid into one wallet with a timeout of 4 s, and each rate ran once, for 5 s after 5 s.
+
+| Offered | Closed loop, before and after | 1.5 times | 3 times | 10 times |
+| --- | --- | --- | --- | --- |
+| Committed transfers/s | 1,459 and 1,171 | 1,823 | 1,882 | 2,459 |
+
+Larger groups make an overload cheaper for each transfer than 512 callers are, so the closed loop understates the peak. An earlier run, on one core with a timeout of 3 s and before delays stopped selecting the home,
+committed 0, 350 and 3 a second after a peak of 711. It was not repeated on one core, so which difference mattered is unknown.

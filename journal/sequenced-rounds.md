@@ -40,6 +40,11 @@ go test ./test/hotkeys -v -run UnevenHosts -model-store-count 12 -model-merchant
 
 The last row is of the first variant for a busy companion.
 
+## Planted bugs
+
+Each fails a test of `client/sequenced_rounds_test.go`: a companion that only the round's first batch locks; a batch without the companion that uses its key in the same round; a pipelined round that does not take the
+proposed counter; merged batches whose result indexes keep their values.
+
 ## What remains
 
 - A wallet whose entries have split commits at its home, because the fast path requires the counter and its whole prefix in one range. A merchant with 2,000 transfers/s reaches the default range size in about 20 minutes.

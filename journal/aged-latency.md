@@ -34,7 +34,7 @@ its reads over 3.5 ms late. On average 16 threads waited in the kernel's run que
 
 `SCHED_IDLE` was not kept. Its gain is near the spread of the turns, and a starved thread holds a processor of the Go runtime, and delays every stop of the world.
 
-[The long run](../docs/performance.md#40-million-wallets) adds a second obstacle. From the eighth minute the three stores wrote 380 to 420 MB/s to their one disk. In nine of its ten
+[The long run](earlier-figures.md#40000-transferss-on-40-million-wallets) adds a second obstacle. From the eighth minute the three stores wrote 380 to 420 MB/s to their one disk. In nine of its ten
 slowest seconds, a log write took 29 to 111 ms on average, with a quiet host. Whether that is the disk's throughput limit or the bursts of compactions was not tested; a bound on their
 bytes for each second is the next experiment. The log's 1.1 KB and the tables' 2.4 KB remain, and [no option of Pebble](long-run.md#larger-flushes) saves over 15% of the latter.
 
@@ -89,3 +89,63 @@ third, which was not compared on equal data. On three busy cores, none of four v
 The wrong guess was that a warm cache ends the overload. The second variant was warm after 20 s, and still served only about the offered rate, with a backlog of 10 s. A scan takes 0.7 to 1 µs a key, so
 warming 40 million balances costs about 100 CPU-seconds, besides 40 µs for each miss. That builds the backlog, and an overloaded cluster commits well below its peak of 62,000/s, so nothing drains it.
 At 25,000/s no call failed, and no second was above 200 ms after the eighth.
+
+## 30,000 transfers/s
+[docs/performance.md](../docs/performance.md#40-million-wallets) has the result: p99s of 12 and 5.5 ms for 8.5 minutes, against bounds of 20 and 5.
+
+An instrumented build counted the reads above 5 ms and the transfers above 20 ms (*slow* ones; the bounds allow 1%) for each 10 ms, and logged every background task. It switched variants in turns
+of 3 to 12 s on the large machine, with 8 client processes, after 60 to 235 s at saturation. Runs A to E each had a new machine. The vCPUs of D and E waited for the host for 80 to 100 s, and those of the others for 4 to 26.
+
+### The tail
+Run A, before any change, over all its turns: 6.4% of the reads and 0.9% of the transfers were slow. A read took 0.4 ms to start, 1.3 for its timestamp and 1.0 at the store. Each period counts in its first row.
+
+| Periods | Share of the time | Of the slow reads | Of the slow transfers |
+| --- | --: | --: | --: |
+| A commit to Pebble took over 8 ms | 0.2% | 1% | 5% |
+| A log write took over 4 ms | 12% | 17% | 61% |
+| A store marked its heap (56 ms, every 14 s); swept it | 1%; 5% | 3%; 6% | 8%; 3% |
+| A client marked its heap (11 ms) | 3% | 6% | 4% |
+| Only flushes, compactions and filter builds ran | 79% | 67% | 19% |
+
+**The slow reads are not bursts.** The worst 1% of the time had 3% of them. The machine was 19 to 23% idle, while 10 to 15 threads waited in its run queues (`schedstat`). In the 1% of run B without any background task, 0.4% of the reads were slow.
+The wrong guesses were the clients' collector and the compactions' bytes. A sync took 0.5 ms on average beside 250 MB/s, so no bound on bytes was built. Slow transfers were 6 times as frequent during the
+deletion of a table, which takes 4 to 7 ms on a disk mounted with `discard`, and 11 times while the log recycled or deleted segments.
+
+### Kept
+| Change | Result |
+| --- | --- |
+| Background tasks call `sched_yield` every 30 µs | Slow reads, without and with: 6.2 and 3.0% (C, every 60 µs), 10.2 and 8.1% (D), 17.0 and 15.1% (E), and 12.4 and 9.4% (E, 7 threads). Saturated: 64,300 and 64,600 transfers/s (E). |
+| A large log keeps the segments that a truncation releases | 24 zero-filled segments in 210 s instead of 240 to 330. The long runs wrote 2.5 KB of log for a transfer instead of 3.8. A store keeps up to 768 MiB more in spares, which its start reads. |
+| A pause after the deletion of a table | Transfers during a deletion were slow 1.6 times as often as overall (D), against 4 to 6 times (A, C). Not switched by itself. |
+| The measurement of a range pauses and yields | It had taken a whole processor for 1.4 s at a time. Not measured by itself. A split comes up to twice as late. |
+| Each worker of the benchmark has up to 1 GiB between collections, as a separate instance does | Reads during a mark fell from 0.5 to 0.1%. This changes the load generator, not the library. |
+
+Yields count toward a task's pause and end after 1 ms, so a machine without an idle CPU cannot starve the task. A first version yielded only while the task also paused, which excludes a lagging compaction, and gained nothing (10.6 against 10.2%).
+
+### Not kept
+| Variant | Slow reads, without and with | Remark |
+| --- | --- | --- |
+| 7 threads for a store instead of 9 | 6.1, 2.8% (A); 2.7, 2.3 (B); 10.4, 6.2 (C); 15.1, 9.4 (E) | Saturation is equal (59,200 and 62,500; 64,600 and 63,700). Restarts were worse, and one load took 30 s instead of 24 to 28. |
+| A store calls `sched_yield` after each socket write | 10.6, 5.4% (D) | **The best lead.** It needs a bound for machines without an idle CPU, and a run on a network. In clients it is worse (13.1%). |
+| A timer slack of 200 µs | 6.2, 4.1% (C) | It lengthens every timer. |
+| Each store on 7 CPUs of its own | 2.3, 1.1% (B) | Several local clusters would share those CPUs. |
+| Proposals 1.5 ms apart | 2.3, 1.3% (B); 6.2, 4.5 (C) | |
+| Socket writes 300 µs apart, in clients; in stores | 6.2, 9.6; 6.8% (C) | |
+| Writers that do not yield to other goroutines | 2.3, 6.8% (B) | |
+| Clients of 4 threads; of one | 6.1, 7.7% (A); 2.3, 6.9 (B) | |
+| Twice the garbage between a store's collections | | Marks took 1.2 to 1.7% of the time instead of 1.5 to 2.1, for 2.6 GB more. |
+
+Single turns of one variant differ by a factor of 3 and more, so differences under a third mean little.
+
+### Cold stores
+After a SIGKILL of all nodes, at 36,000 transfers/s, point reads were 26 to 28% of a store's CPU time and read-aheads 11 to 17%. A miss under latches could start none while their few slots were taken.
+Every eighth miss may now start one beyond that limit. One restart each, in this order, on the data of run E and with a warm page cache:
+
+| Variant | Transfer p99 at 4, 8, 14, 18 and 24 s, ms | Failed calls in every other second |
+| --- | --- | --: |
+| Before | 2,261, 3,194, 2,310, 1,028, 55 | 2 |
+| **Extra read-aheads** | 1,409, 372, 67, 171, 3,326 | 2 |
+| The same with 7 threads | 1,450, 733, 4,325, 2,605, 716 | 243, until 28 s |
+
+**Each of them had a second backlog**, from 26, 20 and 10 s, which lasted until the end at 30 s in the first two. It was not traced. In run D, commits to Pebble took up to 450 ms just before a collection, which suggests a new
+memtable in untouched memory. Runs C and D, before this change and with more data, failed calls from 21 and 12 s until their end. A cold page cache was not tried.

@@ -322,3 +322,60 @@ garbage collection running. No election timeout occurred (`perkv_raft_election_t
 jobs shared the machine, and for 12 minutes the cluster was overloaded: 1.25 million of 94 million calls failed. Commit `27bffd0`.
 
 On separate machines, a store whose host took 40% of its CPU time fell silent several times, and lost its leaders.
+
+## 40,000 transfers/s on 40 million wallets
+
+```sh
+perkv cluster start --directory DIR --no-gateway --gc-retention 30s
+perkv bench wallet --wallet-count 40000000 --rate 40000 --process-count 8 --warmup 10s --duration 600s
+```
+
+One † run of commit `c4f019cb`, without cgo and from freshly loaded wallets, held its rate without an error, but **outside the bounds**. The host took 2% of the CPU time.
+
+| Transfer p50 / p99 / p99.9, ms | Read p50 / p99 / p99.9, ms | Busiest merchant p99, ms | Server / client CPU, µs | Seconds with a transfer p99 above 100 ms |
+| --- | --- | --: | --- | --: |
+| 21 / 180 / 425 | 5.1 / 38 / 130 | 475 | 467 / 159 | 126 of 600 |
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| Transfer p99, ms | 71 | 42 | 77 | 62 | 108 | 73 | 120 | 164 | 257 | 386 |
+| Read p99, ms | 29 | 21 | 35 | 29 | 45 | 41 | 32 | 41 | 70 | 49 |
+| KB written for a transfer on one replica | 1.5 | 1.6 | 2.6 | 2.8 | 2.6 | 2.7 | 3.1 | 3.2 | 3.5 | 3.5 |
+| Mean time until a log write is durable, ms | 1.6 | 1.4 | 1.9 | 1.9 | 3.4 | 1.9 | 2.6 | 4.5 | 9.7 | 12 |
+
+The goal is 20 minutes with default settings, within the bounds, and with at most 3 KB in the last five minutes (here 3.2). The run differs from that:
+
+- It lasted 10 minutes, and ended with 7 to 8 GB of tables and 11 GB resident on each store.
+- The retention was 30 s, and the load generator was changed to abandon its report after 150 s, because a whole report holds the safe point for 10 minutes.
+  Version GC thus ran on each store in half of the seconds, more often than by default.
+- No report completed, and the final check of the run's own transfers was omitted. The reads were checked, and a later run verified every ledger and the sum.
+- The load generator kept a histogram for each 100 ms, and the stores ran with `GODEBUG=gctrace=1`.
+
+Steps of 15 s followed directly, in this order. **13,000 transfers/s is the highest rate that was within the bounds.** The first two steps began while compactions and version GC may
+still have been catching up, and no rate between 13,000 and 18,000 was tried.
+
+| Transfers/s | 18,000 | 12,000 | 8,000 | 10,500 | 12,000 | 13,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Transfer p99; read p99, ms | 20; 7.6 | 121; 5.9 | 12; 4.0 | 10; 3.8 | 9; 3.8 | 10; 3.7 |
+
+After a restart of all nodes on that data, 25,000 transfers/s had no error, and p99s of 193 and 93 ms over the first 35 s. At 40,000, [calls failed](aged-latency.md#restarts).
+
+### The time and the tail of that run
+
+| Of | Shares |
+| --- | --- |
+| The machine's CPU time | 59% user, 19% kernel, 20% idle (3% with disk I/O pending), 2% taken by the host |
+| The disk | Busy for 76% of the time, with 330 MB/s of writes and almost no reads |
+| A store's CPU time in the last minute | 25% compactions and flushes, 18% sockets and their frames, 15% scans, 12% apply, 10% execution of transfers |
+| A commit request, 12 ms on average | A replication takes 10 ms, a log write 3.9 ms, a timestamp 1.9 ms and an evaluation 1.0 ms |
+
+| Periods | Share of the time | Share of the slowest 1% of transfers | Of reads |
+| --- | --: | --: | --: |
+| Log writes took over 3 ms on average | 18% | 93% | 36% |
+| Go's collector ran in a client process | 28% | 36% | 61% |
+| It ran in a store, within about a second | 36% | 29% | 44% |
+| The host took over 3% of the CPU time | 27% | 2% | 26% |
+| None of these; the p99s were 52 and 25 ms | 28% | 2% | 9% |
+
+The slowest transfers thus wait for the disk, which three stores share, and the slowest reads for the clients' collector. Without either, requests still wait for a CPU at each hop
+([measurements](aged-latency.md)).

@@ -45,4 +45,4 @@ Requests mostly wait, and the machines mostly send. The two trade against each o
 the latency, and no shorter interval gained more than 6 ms. [No interval](oracle-pacing.md) brought a timestamp below 10 ms, because one machine
 answers every process, and the rules forbid fetching a timestamp in advance. The read tail is that of the clients' hosts.
 
-On one machine the limit is different: [docs/performance.md](../docs/performance.md#40-million-wallets) has its shares.
+On one machine the limit is different: [aged-latency.md](aged-latency.md#the-tail) has its shares.

@@ -11,7 +11,8 @@
   over 8 keys are busy. It continues as a transaction that reserves all keys before its first attempt, with its original priority.
 - **What failed:** the queue alone cured the transactions (28 a second with 64 callers, 46 with one), but batches of 1,000 still ran at 0.5 to 13 a second. A TTL that covered the wait changed nothing.
 - **Result:** in virtual time, with 60 ranges and syncs of 2 ms, 64 callers commit 17 a second and one caller 36, without a failure. Each turn pays for a second pass over its reservations and for a read.
-  On real processes of a host that withheld much CPU time, with 6 ranges, 64 callers reached 54 to 79% of one caller's rate.
+  On real processes of a host that withheld much CPU time, with 6 ranges, 64 callers reached 54 to 79% of one caller's rate, with one or two timeouts in each run. With 60 ranges they reached 21%,
+  and most calls missed their deadline of 8 s.
 - **Cost:** large batches with different first keys and many common ones no longer commit in groups. Those with one home key still do.
 - **What remains:** batches of 65 to 256 operations still need about 1.5 s to meet at an overlap home. On that host, 64 callers of 250 operations reached 38% of one caller's rate, and a seventh of their calls missed a deadline of 8 s.
 - **Test:** `TestOverlappingLargeBatchesAreNoSlowerThanSequentialOnes`.

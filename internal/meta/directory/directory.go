@@ -40,10 +40,10 @@ type slot = atomic.Pointer[Range]
 // StoreCounts counts the ranges of one store.
 type StoreCounts struct{ ReplicaCount, LeaderCount int }
 
-// copyset counts the ranges that have the same voters.
+// copyset counts the ranges that have the same voters and outgoing voters.
 type copyset struct {
-	voters     []kv.NodeID
-	rangeCount int
+	voters, outgoingVoters []kv.NodeID
+	rangeCount             int
 }
 
 // Summary describes the reported ranges.
@@ -161,13 +161,14 @@ func (d *Directory) updateCounts(entry *Range, delta int) {
 		}
 		d.storeCounts[nodeID] = counts
 	}
-	key := make([]byte, 0, 32)
-	for _, nodeID := range entry.Voters {
+	outgoingVoters := ListNodes(entry.Descriptor.Membership.OutgoingVoters)
+	key := append(make([]byte, 0, 64), byte(len(entry.Voters)))
+	for _, nodeID := range slices.Concat(entry.Voters, outgoingVoters) {
 		key = binary.LittleEndian.AppendUint32(key, nodeID)
 	}
 	set := d.copysets[string(key)]
 	if set == nil {
-		set = &copyset{voters: entry.Voters}
+		set = &copyset{voters: entry.Voters, outgoingVoters: outgoingVoters}
 		d.copysets[string(key)] = set
 	}
 	if set.rangeCount += delta; set.rangeCount == 0 {
@@ -305,7 +306,8 @@ func (d *Directory) GetSummary(replicaCount int, isUp map[kv.NodeID]bool) Summar
 				upCount++
 			}
 		}
-		if upCount < replicaCount {
+		// A joint change also needs a quorum of the outgoing voters, so a repair restores the fault tolerance only when it ends.
+		if upCount < replicaCount || slices.ContainsFunc(set.outgoingVoters, func(nodeID kv.NodeID) bool { return !isUp[nodeID] }) {
 			summary.UnderReplicatedCount += set.rangeCount
 		}
 		if upCount <= len(set.voters)/2 {

@@ -70,6 +70,7 @@ func (r *Router) callRoute(
 		err = peer.Call(ctx, method, request, response, timeout*time.Duration(timeoutFactor))
 	}
 	r.recordWait(ctx, wait, err)
+	r.recordExpiry(route, wait, err)
 	route.recordPrewrite(request, err)
 	return r.recordResult(route, target, err)
 }
@@ -91,6 +92,7 @@ func (r *Router) StartTracedRoute(
 	wait := r.startWait(target, method, request)
 	complete := func(err error) {
 		r.recordWait(ctx, wait, err)
+		r.recordExpiry(route, wait, err)
 		route.recordPrewrite(request, err)
 		if err != nil || method != transport.MethodReleaseKeys { // A follower also accepts a release.
 			err = r.recordResult(route, target, err)
@@ -106,6 +108,18 @@ func (r *Router) StartTracedRoute(
 		return
 	}
 	peer.StartCallWithDeadline(ctx, method, request, response, timeout, complete)
+}
+
+// recordExpiry treats the rejection of an expired request like the timeout that it has preceded, because a store with a blocked event
+// loop sends it even after another one has become the leader. The short deadline of one caller does not change the target for the others.
+func (r *Router) recordExpiry(route *Route, wait attemptWait, err error) {
+	if !transport.IsRequestExpired(err) {
+		return
+	}
+	if time.Duration(r.pool.Events.ReadClock()-wait.start) >= transport.GetCommitDeadline(requestTimeout) {
+		route.skipTarget(wait.target)
+	}
+	r.schedulePacedRefresh(route)
 }
 
 // recordResult updates the cache from the result of an attempt on target, and returns the error for the caller.

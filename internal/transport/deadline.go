@@ -2,11 +2,13 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/bits"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // A request that starts work carries its remaining time in the high bits of its id. A server of an earlier release only repeats
@@ -21,8 +23,17 @@ const (
 )
 
 // ErrRequestExpired rejects a request whose deadline has passed before its evaluation. It concerns only that request's queue,
-// so the caller keeps its route. It is also the cause with which the request's context ends.
+// so a caller with a short deadline keeps its route. It is also the cause with which the request's context ends.
 var ErrRequestExpired = kv.NewQueueFullError("the request waited in a store until its deadline, and had no effect")
+
+// IsRequestExpired reports whether err is ErrRequestExpired, or the reply that carried it.
+func IsRequestExpired(err error) bool {
+	coded, isCoded := errors.AsType[*pb.Error](err)
+	return isCoded && coded.IsQueueFull && coded.Message == ErrRequestExpired.Message
+}
+
+// GetCommitDeadline returns the time after which a server rejects a commit with timeout. No other method expires earlier.
+func GetCommitDeadline(timeout time.Duration) time.Duration { return timeout - timeout/4 }
 
 // isExpirable reports whether requests of method have a deadline. Those that finish, extend or resolve a transaction have none.
 func isExpirable(method Method) bool {
@@ -47,7 +58,7 @@ func computeRemainingTime(ctx context.Context, method Method, timeout time.Durat
 		}
 	}
 	if isCommitAttempt(method) {
-		return timeout - timeout/4
+		return GetCommitDeadline(timeout)
 	}
 	return timeout
 }

@@ -105,6 +105,8 @@ func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
 			terms = result.largeGroupTerms
 		} else if !hasAwaitedVoter && !g.mayBeForgottenSplit.Load() && result.ends != nil && result.ends[g.id].GetIndex() == 0 {
 			return false
+		} else if !hasAwaitedVoter && result.ends[g.id].GetMembership() == nil && voters.isAssumedVoter(result.position.GetNodeId()) {
+			return false // A learner without its snapshot was not promoted, and only a leader can give it a replica.
 		}
 		return skippedTerm == 0 || terms[g.id] < skippedTerm
 	})

@@ -15,6 +15,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [client-cpu](client-cpu.md): What bounds one busy client, and the comparison with PostgreSQL.
 - [entry-cpu](entry-cpu.md): Routine Raft messages without package raft, and other costs of an entry that is not batched.
 - [sequenced-values](sequenced-values.md): Sequence numbers and running balances in batches.
+- [sequenced-rounds](sequenced-rounds.md): The waits of a round, a home and a pair, and a counter that commits with its balance.
 - [hot-key-leads](hot-key-leads.md): Suspected starvation on hot keys that did not repeat.
 - [overlap-agreement](overlap-agreement.md): How clients agree on the home of overlapping batches.
 - [reader-waits](reader-waits.md): How readers pass undecided locks.
@@ -27,6 +28,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [pacing](pacing.md): When Raft loops and connections collect their work, and what that gains.
 - [admission](admission.md): One package for load and memory, and clients under a flood.
 - [backlogs](backlogs.md): Failovers and bursts drain in order, in the client.
+- [deadlines](deadlines.md): How a request carries its remaining time, and what its expiry may not touch.
 - [priorities](priorities.md): Reports and retention jobs yield to payments.
 
 ## Storage
@@ -51,9 +53,12 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [side-workloads](side-workloads.md): Contended keys, large batches, orphaned locks, bulk deletes and blind writes after the new request path.
 - [read-confirmation](read-confirmation.md): Confirming leadership for reads.
 - [failure-detection](failure-detection.md): Heartbeats between nodes, and idle groups.
+- [failover-at-scale](failover-at-scale.md): The waits of a failover on 60 stores.
+- [blocking-syncs](blocking-syncs.md): Syncs that release their processor, and what gained nothing with 24 stores.
 - [catch-up](catch-up.md): A store that returns, and a store that stops.
 - [restart-rules](restart-rules.md): What a restarted voter must know before it counts.
 - [changing-voters-and-restarts](changing-voters-and-restarts.md): The restart rules beside changing voters, and which faults wait longer.
+- [recorded-voters](recorded-voters.md): Why replaced voters cannot return, and which restart rules that replaced.
 - [restart-search](restart-search.md): A search for lost commits and hangs that runs the product's own code.
 - [restart-storms](restart-storms.md): Bounds on the work that a restart causes, and the cost of six meta members.
 - [witness-committee](witness-committee.md): The stores that witness every change of meta.

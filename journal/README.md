@@ -28,6 +28,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [pacing](pacing.md): When Raft loops and connections collect their work, and what that gains.
 - [admission](admission.md): One package for load and memory, and clients under a flood.
 - [backlogs](backlogs.md): Failovers and bursts drain in order, in the client.
+- [success-paid-retries](success-paid-retries.md): A limit and retry budgets that hold for one client and for hundreds.
 - [deadlines](deadlines.md): How a request carries its remaining time, and what its expiry may not touch.
 - [priorities](priorities.md): Reports and retention jobs yield to payments.
 
@@ -35,7 +36,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 
 - [version-gc](version-gc.md): Fewer compactions and scans as data grows.
 - [long-run](long-run.md): Failed calls after a restart, the build with cgo, and the size of flushes.
-- [aged-latency](aged-latency.md): The block cache, the collector and cold caches on 40 million wallets.
+- [aged-latency](aged-latency.md): The tail on 40 million wallets: run queues, the block cache, the collector and cold caches.
 - [storage-layout](storage-layout.md): Versions in Pebble, and locks in memory.
 - [deferred-apply](deferred-apply.md): Followers apply effects in bulk.
 - [empty-spans](empty-spans.md): Scans skip the deleted rows at the head of a queue.

@@ -217,3 +217,11 @@ The verdicts are those of model-run testers who wrote none of the changes.
 | `TestDeleteRangeResumesAfterHalfOfItsTimeout` | It makes the new first call. | As strict |
 | The three older tests of `revert` that reverted single keys of one transaction, and the audit's reverts | They pass the option for partial transactions. New tests and half of the simulation's reverts cover the default. | The audit **does not run the default**. |
 | The tests of roles in `test/cli`, and the late fences in the tests of promotions | They verify a gateway as the manual does, and pass `--no-wait`. | As strict |
+| `TestSixMetaMembersRecoverFromPowerLossWithoutAZone`, `TestSixMembersOutliveOverlappingZoneOutages` | They required a start that [loses a hold](bugs/old-witness-confirms-old-members.md) beside one zone's old disks. `TestSixMembersRecoverFromPowerLossOnceTheAbsentZoneIsDeclaredLost` and `TestSixMembersOutliveOverlappingZoneOutagesOnceOneIsDeclaredLost` require the wait and its remedy. | **Weaker on availability.** The tester found no flaw in the argument. |
+| `TestOldDiskThatListsARemovedStoreWaitsForTheCurrentVoters`, `TestOldDiskThatListsALostFormerVoterWaitsForTheCurrentVoters` | `TestOldDiskThatListsAnAbsentFormerVoterWaitsForTheCurrentVoters` has the same old disk after a move with recorded positions. | Weaker at first, because a mixed cluster records none. That was a lost commit, which is fixed and tested. |
+| `TestReplicaThatListsARemovedStoreQueriesANewerLeader` | Now `TestReplicaThatListsARemovedStoreFollowsANewerLeader` | As strict |
+| The two tests of a deposed leader beside old disks | Their setup [raced with an election](bugs/deposed-leader-tests-race-with-an-election.md). | As strict |
+| `TestIncidentOfALostPeerCausesAGap` | It loses a real commit, instead of reporting a made-up incident. | As strict |
+| `TestHotKeyRecoversWhileCallersResolveTheirBatches`, `TestTimeoutExcludesTheQueuesOfASlowLink`, `TestMalformedPairIsRejected` | A request now expires in its store, and a pair may append a result. | See below |
+| The tests of the limiter's floor, queue and rejections | They follow the floor of 1 instead of 512, and rejections by one store of 60 set no limit. | See below |
+| The tests of the write budget | They follow [the new budget](network-waits.md). `TestLockResolutionsJoinOtherWritesWithinTheBudget` replaces `TestCommitsWaitLessThanReadsForTheSameBudget`, whose rule is gone. | Not reviewed |

@@ -8,4 +8,5 @@
 - **Fix:** a call is excluded only while it waits, and each retry needs a token of its store, range or key. New calls wait behind those retries. Only successes are throughput,
   and a standing queue starts no call after half of its timeout. See [the design](../success-paid-retries.md).
 - **Cost:** in a lasting overload, a call that has waited half of its timeout fails with `ErrOverloaded`, although it might have finished.
-- **Tests:** those of `internal/admission/retry_gate_test.go` and `overload_test.go`, and `TestTransfersToALockedMerchantWaitInTheirClients`.
+- **Tests:** those of `internal/admission/retry_gate_test.go` and `overload_test.go`. A test of a locked merchant on a whole cluster had 1.4 attempts for each commit,
+  but only 1.6 without the budget on the later stores, and was removed.

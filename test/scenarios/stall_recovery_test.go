@@ -21,20 +21,19 @@ import (
 type transferStream struct {
 	*scenario.Scenario
 	clients                     []*client.Client
-	selectPayee                 func(index int) string
 	nextIndex                   int
 	calls                       sync.WaitGroup
 	fastAttemptCount, homeCount atomic.Int64
 	commitCount, failureCount   atomic.Int64
 }
 
-func newTransferStream(s *scenario.Scenario, clientCount int, selectPayee func(index int) string) *transferStream {
+func newTransferStream(s *scenario.Scenario, clientCount int) *transferStream {
 	s.Require(s.Client.SplitRanges(s.Context, [][]byte{[]byte("payer")}))
-	stream := &transferStream{Scenario: s, selectPayee: selectPayee}
+	stream := &transferStream{Scenario: s}
 	for range clientCount {
 		stream.clients = append(stream.clients, s.MustNewClient(s.T))
 	}
-	stream.sendTransfers(time.Second) // The clients learn the routes, and which keys are hot.
+	stream.sendTransfers(time.Second) // The clients learn the routes.
 	stream.calls.Wait()
 	stream.commitCount.Store(0)
 	s.Network.SetObserver(func(from, _ string, frame simnet.FrameInfo) {
@@ -58,7 +57,7 @@ func (s *transferStream) sendTransfers(duration time.Duration) {
 		s.calls.Go(func() {
 			ctx, cancel := context.WithTimeout(s.Context, timeout)
 			defer cancel()
-			payee := s.selectPayee(index)
+			payee := fmt.Sprint("merchant/", index)
 			_, err := s.clients[index%len(s.clients)].ExecuteBatch(ctx, client.AddInt64(fmt.Append(nil, "payer/", index), -1),
 				client.AddInt64([]byte(payee), 1), client.SetValue(fmt.Append(nil, payee, "/entry/", index), nil))
 			if err == nil {
@@ -88,7 +87,7 @@ func TestStalledTransfersStayOnTheFastPath(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{SyncDelay: 2 * time.Millisecond}, func(s *scenario.Scenario) {
-		stream := newTransferStream(s, 16, func(index int) string { return fmt.Sprint("merchant/", index) })
+		stream := newTransferStream(s, 16)
 		stream.requireRecovery(func() {
 			for _, store := range s.ListStores() {
 				store.SetSyncDelay(200 * time.Millisecond)
@@ -96,19 +95,5 @@ func TestStalledTransfersStayOnTheFastPath(t *testing.T) {
 			}
 			stream.sendTransfers(3 * time.Second)
 		}, 2, 0.05)
-	})
-}
-
-func TestTransfersToALockedMerchantWaitInTheirClients(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	scenario.Run(t, testcluster.Config{SyncDelay: 5 * time.Millisecond}, func(s *scenario.Scenario) {
-		stream := newTransferStream(s, 4, func(int) string { return "merchant" })
-		stream.requireRecovery(func() {
-			holder := s.BeginTransaction("merchant", string(client.EncodeInt64(0)), longTTL).LockKeys("merchant")
-			stream.sendTransfers(4 * time.Second)
-			_, err := holder.CommitPrimary(0)
-			s.Require(err)
-		}, 2, 1)
 	})
 }

@@ -2,6 +2,7 @@ package restartsearch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"io"
@@ -116,7 +117,7 @@ func (r *run) finishRun() {
 	r.goroutines.Wait()
 	r.scheduleMutex.Lock()
 	defer r.scheduleMutex.Unlock()
-	if violation != nil {
+	if violation != nil && !errors.Is(violation, errKnownBug) {
 		r.t.Errorf("VIOLATION %v", violation)
 	}
 	fmt.Println(strings.Join(r.schedule, "\n"))

@@ -225,3 +225,4 @@ The verdicts are those of model-run testers who wrote none of the changes.
 | `TestHotKeyRecoversWhileCallersResolveTheirBatches`, `TestTimeoutExcludesTheQueuesOfASlowLink`, `TestMalformedPairIsRejected` | A request now expires in its store, and a pair may append a result. | See below |
 | The tests of the limiter's floor, queue and rejections | They follow the floor of 1 instead of 512, and rejections by one store of 60 set no limit. | See below |
 | The tests of the write budget | They follow [the new budget](network-waits.md). `TestLockResolutionsJoinOtherWritesWithinTheBudget` replaces `TestCommitsWaitLessThanReadsForTheSameBudget`, whose rule is gone. | Not reviewed |
+| `TestRestartSearch` | A run that meets [an open hang](bugs/voter-misses-a-split-and-loses-its-parent.md) ends as an expected failure. Seeds and schedules are unchanged. | Not reviewed |

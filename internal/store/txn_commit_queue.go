@@ -362,11 +362,22 @@ func (r *commitRound) readQueuedValue(view *rangeView, index int) error {
 	return nil
 }
 
+// isCompanionStalled reports whether the companion has a replicated lock that is overdue. Its calls then wait at their home, because a
+// wait in the round would stop all calls of the queued key.
+func (r *commitRound) isCompanionStalled(view *rangeView) bool {
+	if r.keys[1] == nil {
+		return false
+	}
+	lock := view.columns.GetLock(r.keys[1])
+	return lock != nil && !lock.IsInMemory() && r.getExpectedWait(lock) <= 0
+}
+
 // evaluateCalls is the evaluator of the round. It sets the roundError of each call that it rejects.
 func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) error {
 	r.commits = r.commits[:0]
+	isCompanionStalled := r.isCompanionStalled(view)
 	for index, key := range r.keys {
-		if key == nil {
+		if key == nil || index > 0 && isCompanionStalled {
 			continue
 		}
 		if err := r.readQueuedValue(view, index); err != nil {
@@ -383,6 +394,10 @@ func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) erro
 	for _, c := range r.calls {
 		if c.isExpired() {
 			c.roundError = transport.ErrRequestExpired
+			continue
+		}
+		if isCompanionStalled && c.queuedKeys[1] != nil {
+			c.roundError = errKeyContended
 			continue
 		}
 		startOffset := len(effects.Data)

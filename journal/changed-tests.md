@@ -222,7 +222,7 @@ The verdicts are those of model-run testers who wrote none of the changes.
 | `TestReplicaThatListsARemovedStoreQueriesANewerLeader` | Now `TestReplicaThatListsARemovedStoreFollowsANewerLeader` | As strict |
 | The two tests of a deposed leader beside old disks | Their setup [raced with an election](bugs/deposed-leader-tests-race-with-an-election.md). | As strict |
 | `TestIncidentOfALostPeerCausesAGap` | It loses a real commit, instead of reporting a made-up incident. | As strict |
-| `TestHotKeyRecoversWhileCallersResolveTheirBatches`, `TestTimeoutExcludesTheQueuesOfASlowLink`, `TestMalformedPairIsRejected` | A request now expires in its store, and a pair may append a result. | See below |
-| The tests of the limiter's floor, queue and rejections | They follow the floor of 1 instead of 512, and rejections by one store of 60 set no limit. | See below |
-| The tests of the write budget | They follow [the new budget](network-waits.md). `TestLockResolutionsJoinOtherWritesWithinTheBudget` replaces `TestCommitsWaitLessThanReadsForTheSameBudget`, whose rule is gone. | Not reviewed |
+| `TestHotKeyRecoversWhileCallersResolveTheirBatches`, `TestTimeoutExcludesTheQueuesOfASlowLink`, `TestMalformedPairIsRejected` | A request now expires in its store, and a pair may append a result. | As strict |
+| The tests of the limiter's floor, queue and rejections | They follow the floor of 1 instead of 512, and rejections by one store of 60 set no limit. | Acceptable, but `TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted` is now weak: its margin fell with the limit. |
+| The tests of the write budget | They follow [the new budget](network-waits.md). `TestLockResolutionsJoinOtherWritesWithinTheBudget` replaces `TestCommitsWaitLessThanReadsForTheSameBudget`, whose rule is gone. | The bound on a commit's wait is gone with that rule. |
 | `TestRestartSearch` | A run that meets [an open hang](bugs/voter-misses-a-split-and-loses-its-parent.md) ends as an expected failure. Seeds and schedules are unchanged. | Not reviewed |

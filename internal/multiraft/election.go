@@ -26,14 +26,15 @@ const (
 
 // election is the state with which a replica that does not lead decides when to campaign.
 type election struct {
-	leaderIncarnation uint64 // Of the leader's node, when the leader last sent a message.
-	syncedTerm        uint64 // A lower bound of the durable term. See syncSkippedTerms.
-	remainingTicks    int
-	campaignTick      int
-	abstentionTicks   int  // See stepDownAndAbstain.
-	attemptCount      int  // Campaigns since a leader was last known.
-	isInProgress      bool // The term has had no leader yet, so votes may be waiting for a disk.
-	isLeaderLost      bool // The next Ready reports that forgetLeader was called.
+	leaderIncarnation  uint64 // Of the leader's node, when the leader last sent a message.
+	syncedTerm         uint64 // A lower bound of the durable term. See syncSkippedTerms.
+	remainingTicks     int
+	campaignTick       int
+	abstentionTicks    int  // See stepDownAndAbstain.
+	attemptCount       int  // Campaigns since a leader was last known.
+	wasCampaignSkipped bool // The last election timeout started no campaign, so an earlier one must yield to others.
+	isInProgress       bool // The term has had no leader yet, so votes may be waiting for a disk.
+	isLeaderLost       bool // The next Ready reports that forgetLeader was called.
 
 	ignoredPreVote     *message // The last one that arrived while the leader seemed healthy, or nil.
 	ignoredPreVoteTick int
@@ -172,7 +173,7 @@ func (g *Group) startCampaign() bool {
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||
 		g.isSuspended(g.voters) || g.term < g.getForgottenTerm() || g.isBelowVoteFloor(lastTerm, g.lastIndex) {
-		if g.loop.queryWindow.tryAddRequest(maxPendingQueryCount) {
+		if g.election.wasCampaignSkipped = true; g.loop.queryWindow.tryAddRequest(maxPendingQueryCount) {
 			g.queryMembers()
 		}
 		if g.entryCopyCount == 0 {
@@ -188,6 +189,7 @@ func (g *Group) startCampaign() bool {
 		g.queryMembers()
 	}
 	g.election.attemptCount, g.election.campaignTick = g.election.attemptCount+1, g.loop.tickCount
+	g.election.wasCampaignSkipped = false
 	_ = g.ensureRaft().Campaign()
 	g.markDirty()
 	return true
@@ -231,7 +233,7 @@ func (g *Group) admitCrossingPreVote(m *message) bool {
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	isRecent := g.loop.tickCount <= e.campaignTick+1
 	if m.from < g.replicaID || m.logTerm > lastTerm || m.logTerm == lastTerm && m.index > g.lastIndex ||
-		!isRecent && e.attemptCount > crossingAttemptCount {
+		!isRecent && (e.attemptCount > crossingAttemptCount || e.wasCampaignSkipped) {
 		return true
 	}
 	// The other candidate may have lost or ignored this replica's pre-vote. g.role omits the responses of the current turn.

@@ -122,4 +122,45 @@ Wrong guesses:
 - We blamed the oracle's relays and rate limit for its latency. Neither was in use.
 - The store that limited the third cluster was expected to lead the busiest merchant. It led no hot key.
 
-[docs/scaling.md](../docs/scaling.md) has the final runs, and [time-breakdown.md](time-breakdown.md) where their time went.
+## The release 469ac2b4 on 60 stores
+
+The cluster is that of [docs/scaling.md](../docs/scaling.md#60-stores). A store's host took a median of 4% of its CPU time. [time-breakdown.md](time-breakdown.md) shows where the time went.
+
+Latencies are p50 / p99 in ms. The round trip is a client's TCP connect under the load, and its p99 sets the [bounds](../docs/benchmark.md#finding-the-rate). Each row is one run of commit `4a1512ad`.
+The first has 13 GB on each store. The others have no history, and omit the final check of the ledgers. No run had a violation.
+
+| Load | Transfers/s | Transfer | Busiest merchant's p99 | Read | Round trip | Bounds | Server CPU, µs | Failed calls |
+| --- | --: | --- | --: | --- | --- | --- | --: | --: |
+| 80,000/s for 15 minutes | 80,024 | 57 / 184 | 303 | 23 / 110 | 2.6 / 32 | 278; 102 | 1,041 | 26 |
+| 160,000/s for 30 s | 156,720 | 92 / 11,100 | 12,501 | 27 / 767 | 2.9 / 22 | 194; 70 | 606 | 145,768 |
+| 60,000 callers for 20 s | 256,379 | 106 / 423 | 1,823 | 27 / 80 | 2.8 / 19 | | 423 | 0 |
+
+- At 80,000/s, transfers are within their bound and **reads miss theirs by 8%**. 42 of the 48 clients were within it. One client rejected 26 calls in the second second of the warm-up.
+  Measured from the hosts, the median machine used 81 to 83% of its CPUs, and the busiest 95%.
+- At 160,000/s, transfers of the hottest wallets timed out ([known issues](../docs/known-issues.md)). An earlier run on these machines, of `d1757d06`, had no error and p99s of 188 and 66 ms, against bounds of 170 and 61.
+- At saturation the report ran at half of its rate.
+
+The previous release, a125263, alternated with this version on the same machines, for 11 to 18 s each:
+
+| Load | Version | Transfer | Read | Failed calls |
+| --- | --- | --- | --- | --- |
+| 40,000/s | a125263 | 87 / 588, 88 / 900, 90 / 528 | 35 / 132, 35 / 167, 34 / 129 | None |
+| | This | 44 / 121, 46 / 130, 40 / 119 | 19 / 54, 19 / 79, 16 / 93 | None |
+| 80,000/s | a125263 | Overloaded: it committed 28,000, 38,000 and 62,000/s | | 2 to 6 million |
+| | This | 90 / 230, 63 / 152, 65 / 179 | 26 / 103, 25 / 72, 26 / 91 | 5,769 in the first run, from its start |
+
+During the runs at 80,000/s, the machines also held the cluster of the long run, with little load but with its background work.
+
+### Its faults
+
+One run at 80,000 transfers/s on that cluster, without history. Its final check found every acknowledged transfer, and no violation. Before the first fault, the slowest
+transfer of a second took 0.4 to 2.6 s. The target is 2 s.
+
+| Fault | Slowest transfer | Failed calls |
+| --- | --: | --- |
+| Power loss on a store | 1.2 s | None |
+| A store paused for 7 s | 1.5 s | None |
+| The oracle leader killed | 2.1 s | None |
+| A store 60 ms late for 18 s | 3.3 s | None. The median client's p99 was 130 ms before, up to 350 in the first 8 s, and 130 to 190 afterwards. |
+| A zone cut off for 12 s | 5.7 s | None. The p99 was normal after 7 s. An earlier run had 3.3 s. |
+| Power loss on every node, for 5 s | | 8.5 million. Without an operator, the first transfers committed 8 s after the restart, half of the load after 21 s, and all of it after 35 s. Calls of the backlog were still failing then, when the run ended. |

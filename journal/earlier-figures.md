@@ -124,7 +124,7 @@ of the peak (12,600 to 17,800 transfers/s). No run had an error. The backlog tak
 | --- | --- |
 | SIGKILL of the leader of one payee at 20,000 transfers/s, on 24 + 8 vCPUs | No commit for 1.11, 0.77 and 0.84 s; slowest transfer 1.2 s. No error, nothing lost or paid twice. |
 | SIGKILL of one of 5 stores at 21,000 transfers/s on 24 + 8 vCPUs, 70% of the rate that 3 stores hold within the latency bounds, with a repair delay of 5 s | The replicas are rebuilt 7 s after the kill. The median of each second's transfer p99 in seconds 11 to 25 was 19, 12 and 13 ms, against 19, 13 and 13 ms before. Single seconds reached 31 ms. |
-| The same at 4,500 transfers/s on 5 + 3 vCPUs with 3 million wallets, where [copies yield](../docs/replication.md#moving-a-replica) | The replicas are rebuilt 10.5, 13.0 and 10.0 s after the kill. The worst second of the rebuild has a p99 of 135, 208 and 97 ms, against medians of 103, 123 and 50 ms before. |
+| The same at 4,500 transfers/s on 5 + 3 vCPUs with 3 million wallets, where [copies yield](../docs/internals/replication.md#moving-a-replica) | The replicas are rebuilt 10.5, 13.0 and 10.0 s after the kill. The worst second of the rebuild has a p99 of 135, 208 and 97 ms, against medians of 103, 123 and 50 ms before. |
 | 1% of coordinators crash, 2,000 transfers/s, both skews | Read p99 3.3 to 5.1 ms, which is 1.0 to 1.2 times that without crashes. Slowest read 16 ms. |
 | 1% of coordinators crash, closed loop | 96, 92 and 96% of the throughput without crashes. |
 | 10,000 transactions abandoned within half a second | No lock is left 0.71 to 0.76 s after the last one. |
@@ -252,7 +252,7 @@ table's bulk load uses transactions of a few thousand ascending keys.
   32 vCPUs (`-store-max-procs 8 -transfer-rate 20000`), eight scans read 1.6 to 4.6 million rows/s. They changed the transfer p99 by
   -33, +4, +6, +8, +9 and +12% on a quiet host, and by +6, +27 and +30% on a contended one. The goal is a rise below 20%.
   With the benchmark's defaults (2 processors, 1,000 transfers/s) on the shared machine, the changes were -18, -37 and +129%.
-- Scans [skip the deleted rows](../docs/storage.md#empty-spans) at the head of a queue. The first one after a restart or a change of leader steps over
+- Scans [skip the deleted rows](../docs/internals/storage.md#empty-spans) at the head of a queue. The first one after a restart or a change of leader steps over
   them, at about 0.3 µs a row. The queue's rows are from a later run, on 3 shared vCPUs of an Intel Xeon.
 - In the storage engine, nine reads of one key take 0.09-0.11 ms at 100,000 versions and 0.10-0.12 ms at a million
   (`go test ./internal/mvcc -run '^$' -bench ManyVersions`).
@@ -263,7 +263,7 @@ Virtual machines whose tunnels took about half of their CPU time, with an idle r
 
 ### From 3 to 1,000 stores
 
-These figures predate the [fast path](../docs/batches.md).
+These figures predate the [fast path](../docs/internals/batches.md).
 
 ![Transfers per second from 3 to 1,000 stores](../docs/images/scaling.svg)
 
@@ -307,7 +307,7 @@ whose backlog then takes a few seconds to drain.
 | A restart of 12 stores, one every 4 s | | | 411 of 20 million calls |
 | A restart of all stores, four every 5 s | | | Up to 37% of the calls fail, over 10 s. |
 
-These runs precede the [pacing of a returning store's backlog](../docs/replication.md#catching-up) and the drain of a stopping store.
+These runs precede the [pacing of a returning store's backlog](../docs/internals/replication.md#catching-up) and the drain of a stopping store.
 Restart stores outside the peak, or keep CPU in reserve ([deployment.md](../docs/deployment.md)).
 
 ### Power loss

@@ -33,7 +33,7 @@ With a round trip of 4 ms, p50 / p99 in ms. Each row adds one change, and each f
 ## Pairs
 
 Two hot keys in different ranges cannot both commit in one phase. One is locked while the other commits, for about 5 round trips. The cashback wallet has 130 such
-payments a second and the busiest merchant 16, so the merchant takes the lock. [docs/batches.md](../docs/batches.md#pairs) has the steps.
+payments a second and the busiest merchant 16, so the merchant takes the lock. [docs/batches.md](../docs/internals/batches.md#pairs) has the steps.
 
 | Question | Choice | Rejected |
 | --- | --- | --- |

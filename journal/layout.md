@@ -16,7 +16,7 @@ None of these changes altered behaviour.
 | `store.proto` and `meta.proto` are split by area | A generated file cannot be merged. Each [area](../CONTRIBUTING.md#areas) also has its own method, command and field numbers. |
 
 ## Test tiers
-A slow test must stay out of `go test ./...` and still run in CI. [docs/testing.md](../docs/testing.md) lists the tiers.
+A slow test must stay out of `go test ./...` and still run in CI. [docs/testing.md](../docs/internals/testing.md) lists the tiers.
 
 | Option | Verdict |
 | --- | --- |

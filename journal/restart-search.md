@@ -3,7 +3,7 @@
 ## Problem
 
 `test/restartmodel` has fixed voters and shares no code with the product, and the simulation seldom lines up the five or six steps of a loss. Neither found the losses and hangs beside
-[changing voters](changing-voters-and-restarts.md). `test/restartsearch` runs whole clusters in virtual time; [docs/testing.md](../docs/testing.md#the-restart-search) says how to use it.
+[changing voters](changing-voters-and-restarts.md). `test/restartsearch` runs whole clusters in virtual time; [docs/testing.md](../docs/internals/testing.md#the-restart-search) says how to use it.
 
 ## Design
 

@@ -8,7 +8,7 @@
 - **Fix:** the store keeps its id and log, rewrites the table from its readable blocks, and quarantines the replicas that
   overlap the lost blocks. They vote as uninitialized replicas until a snapshot arrives, or the directory shows their removal. A
   store whose whole engine is unusable retires only after a consistency check of each of its ranges has shown a majority without
-  it. [docs/storage.md](../../docs/storage.md#corruption) has the rules.
+  it. [docs/storage.md](../../docs/internals/storage.md#corruption) has the rules.
 - **Rejected:**
   - Pebble's `Excise` of the damaged span. By reading, it ignores a seek error, and can drop the rest of the table.
   - Quarantine by the table's bounds: one table of level 0 can span every range.

@@ -14,7 +14,7 @@
   | Without inodes, a leader refused all writes and looked healthy. | Only bytes were checked. |
   | A store might not stop. | A write waited for a flush, and the engine closes only after its writers. |
 
-- **Fix:** [docs/storage.md](../../docs/storage.md#full-disks) has the rules: disk states in the Raft heartbeats, a budget for a full
+- **Fix:** [docs/storage.md](../../docs/internals/storage.md#full-disks) has the rules: disk states in the Raft heartbeats, a budget for a full
   disk, a ballast that is spent write by write, and a log and tables that scale with the reserve. A node that runs out of space
   anyway reopens until it succeeds, and first deletes the files that the failed attempt left.
 - **Failed attempts:**

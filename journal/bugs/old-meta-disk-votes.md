@@ -14,7 +14,7 @@ repeat in the same way. A could not follow that leader, and nothing committed af
 an oracle bound only once every voter has it, or a quorum of the witnesses has saved log positions that cover it. It pushes those
 positions after 10 ms, and then commits one more entry, in case a voter has restarted and asked the stores meanwhile.
 A restarted member waits, with no timeout, for the other voters, for an intact witness of every quorum, or for `perkv node declare-lost`.
-[docs/replication.md](../../docs/replication.md#restarts) has the rules. A member whose committed entries conflict with the
+[docs/replication.md](../../docs/internals/replication.md#restarts) has the rules. A member whose committed entries conflict with the
 leader's installs the leader's snapshot: with one old disk, such entries were never acknowledged.
 
 The witnesses are a set of stores in the replicated state. It changes by a joint change, so the witnesses that any

@@ -12,7 +12,7 @@ listed, and acknowledged and attested for leaders of a term that it had forgotte
 commit index without comparing terms.
 
 **Fix.** "B lost its last write and A is down" looks exactly like "there was no write and A is lost", so the range must wait.
-[docs/replication.md](../../docs/replication.md#restarts) has the rules: suspension, floors without a deadline, fences,
+[docs/replication.md](../../docs/internals/replication.md#restarts) has the rules: suspension, floors without a deadline, fences,
 `perkv node declare-lost`, and a stop at a conflict with a committed entry.
 
 **Rejected designs.**

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the audit of every feature under faults, on two clusters at once: one with three replicas that is upgraded from the previous
-# release, and one with five. Both end with recoveries from lost majorities and a promotion. See docs/testing.md.
+# release, and one with five. Both end with recoveries from lost majorities and a promotion. See docs/internals/testing.md.
 #
 # Usage: test/audit/run.sh PREVIOUS_PERKV [DURATION [FLAG...]]
 set -euo pipefail

@@ -8,5 +8,5 @@
 //   - An outage schedule stops, crashes and starts nodes on intact disks, between changes of the voters, and requires progress.
 //
 // A monitor of all Raft messages checks that a term has one leader, and that no leader of a range lacks a committed entry. Probes
-// check that every node which answers a read has each acknowledged write. See docs/testing.md.
+// check that every node which answers a read has each acknowledged write. See docs/internals/testing.md.
 package restartsearch

@@ -1,7 +1,7 @@
 // Package simulation runs whole clusters on virtual time under random faults, and checks every promise.
 //
 // A seed determines the cluster, the workload and the random choices of the faults, but not the goroutine schedule, so
-// a failure may need -repeat-count to recur. Each seed runs in its own process. See docs/testing.md.
+// a failure may need -repeat-count to recur. Each seed runs in its own process. See docs/internals/testing.md.
 package simulation
 
 import (

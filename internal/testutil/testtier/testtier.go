@@ -1,4 +1,4 @@
-// Package testtier keeps slow tests out of a plain `go test ./...`. docs/testing.md describes the tiers.
+// Package testtier keeps slow tests out of a plain `go test ./...`. docs/internals/testing.md describes the tiers.
 package testtier
 
 import (

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"hash/maphash"
 
 	"github.com/perkv/perkv/client"
 	pb "github.com/perkv/perkv/proto/gateway"
@@ -35,4 +36,49 @@ func newMutationMismatchError(fieldName string, fieldValue, bufferedCount uint64
 	return fmt.Errorf("%w: %s=%d, but the gateway has buffered %d mutations, so the transaction was rolled back: "+
 		"a request was lost, duplicated or reordered, or the count omits the mutations or locks of a call, such as "+
 		"BeginTransaction: run the transaction again", client.ErrInvalidArgument, fieldName, fieldValue, bufferedCount)
+}
+
+// requestKeys detects BufferMutations requests whose result depends on an order that they do not state. Requests that write
+// distinct keys commute, and a lock commutes with every mutation. A duplicate repeats a write, or else adds no lock, so it cannot
+// replace a lost request in the count. The zero value is empty.
+type requestKeys struct {
+	seed maphash.Seed
+	// firstIndexes has the index at which the first request with each use began. It is nil until a request lacks first_mutation_index,
+	// because the requests before that have proved their order.
+	firstIndexes map[keyUse]uint64
+}
+
+// keyUse is a write or a lock of a key. A collision of keyHash can only cause a rejection.
+type keyUse struct {
+	keyHash uint64
+	isLock  bool
+}
+
+// addRequest returns an error if request, which follows bufferedCount mutations, may be reordered or duplicated.
+func (k *requestKeys) addRequest(request *pb.BufferMutationsRequest, bufferedCount uint64) error {
+	if k.firstIndexes == nil {
+		if request.FirstMutationIndex != nil {
+			return nil
+		}
+		k.seed, k.firstIndexes = maphash.MakeSeed(), map[keyUse]uint64{}
+	}
+	previousCount := len(k.firstIndexes)
+	for _, mutation := range request.Mutations {
+		use := keyUse{maphash.Bytes(k.seed, mutation.GetKey()), mutation.GetLockKey() != nil}
+		if firstIndex, isUsed := k.firstIndexes[use]; !isUsed {
+			k.firstIndexes[use] = bufferedCount
+		} else if firstIndex != bufferedCount && !use.isLock {
+			return newRepeatedKeyError(mutation.GetKey())
+		}
+	}
+	if len(request.Mutations) > 0 && len(k.firstIndexes) == previousCount {
+		return newRepeatedKeyError(request.Mutations[0].GetKey())
+	}
+	return nil
+}
+
+func newRepeatedKeyError(key []byte) error {
+	return fmt.Errorf("%w: two BufferMutations requests have the key %.64q, and may be reordered or duplicated, so the transaction "+
+		`was rolled back: in every BufferMutations, set first_mutation_index ("firstMutationIndex" in JSON) to the number of `+
+		"mutations sent before it", client.ErrInvalidArgument, key)
 }

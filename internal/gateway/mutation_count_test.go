@@ -48,10 +48,13 @@ func TestOnlyTheSentSequenceOfMutationsCommits(t *testing.T) {
 					return begun, err
 				}
 				for _, sequence := range sequences {
-					// Without indexes, a caller may have sent any sequence of two requests.
-					if len(sequence) != 2 || hasIndexes && sequence != "01" {
+					// Without indexes, the sent sequence equals a reordered one of another caller.
+					if sequence != "01" || !hasIndexes {
 						h.requireNoCommit(deliverRequests(sequence))
 					}
+				}
+				if !hasIndexes {
+					return
 				}
 				begun, err := deliverRequests("01")
 				requireSuccess(t, err)
@@ -83,8 +86,10 @@ func TestCountIncludesRepeatedKeysAndIdenticalRequests(t *testing.T) {
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		lock := &pb.Mutation{Key: []byte("a"), Action: &pb.Mutation_LockKey{LockKey: &pb.Empty{}}}
 		id := h.beginWithMutations(lock).TransactionId
-		for _, value := range []string{"1", "2", "1"} {
-			request := &pb.BufferMutationsRequest{TransactionId: id, Mutations: []*pb.Mutation{newSetMutation("a", value), lock}}
+		for index, value := range []string{"1", "2", "1"} {
+			request := &pb.BufferMutationsRequest{
+				TransactionId: id, Mutations: []*pb.Mutation{newSetMutation("a", value), lock}, FirstMutationIndex: new(uint32(1 + 2*index)),
+			}
 			_, err := h.BufferMutations(t.Context(), request)
 			requireSuccess(t, err)
 		}

@@ -7,7 +7,7 @@
 //     that getRequiredRole does not list requires the client role.
 //  3. Requests in flight, open transactions and the bytes of both are bounded. So are change feeds.
 //  4. An uncompressed request with the client role that is refused ends the transactions that it would have changed.
-//  5. A transaction commits only if the gateway has buffered as many mutations as its caller has sent.
+//  5. A transaction commits only if the gateway has buffered the mutations that its caller has sent, in an equivalent order.
 package gateway
 
 import (

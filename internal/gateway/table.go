@@ -35,6 +35,7 @@ type openTransaction struct {
 	slot          chan struct{}
 	chargedSize   int64
 	mutationCount uint64 // The mutations that were buffered, including those that repeat a key.
+	requestKeys   requestKeys
 	releaseTime   time.Time
 	hasEnded      bool
 }

@@ -48,6 +48,9 @@ func (s *service) BufferMutations(
 		if err := checkMutationIndex(request, open.mutationCount); err != nil {
 			return err
 		}
+		if err := open.requestKeys.addRequest(request, open.mutationCount); err != nil {
+			return err
+		}
 		if err := s.bufferMutations(open, request.Mutations); err != nil {
 			return err
 		}

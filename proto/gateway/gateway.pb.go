@@ -1319,8 +1319,8 @@ type BufferMutationsRequest struct {
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Mutations     []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The number of mutations that the caller has sent for the transaction before this request. If the gateway has buffered
-	// another number, it rolls the transaction back. Set it unless the caller awaits the success of each call before the
-	// next: expected_mutation_count does not reveal reordered requests, or a lost one that a duplicate makes up for.
+	// another number, it rolls the transaction back. Every request of a transaction needs it if two of them write the same
+	// key, or if one only repeats locks: the gateway otherwise rolls back, because they may be reordered or duplicated.
 	FirstMutationIndex *uint32 `protobuf:"varint,3,opt,name=first_mutation_index,json=firstMutationIndex,proto3,oneof" json:"first_mutation_index,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -11,6 +11,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/perkv/perkv/internal/feed"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
@@ -62,10 +63,13 @@ func (c *Client) CreateHold(ctx context.Context, name string, ts Timestamp, ttl 
 		return convertError(err)
 	}
 	lead := kv.GetHoldLead(kv.Timestamp(ts), currentTS)
-	return convertError(setHold(ctx, c.connection.Meta, holdID{name: name}, kv.Timestamp(ts), lead+min(ttl, math.MaxInt64-lead)))
+	hold := &pb.Hold{Name: name, Timestamp: kv.Timestamp(ts), IsFeedCursor: feed.IsCursorHold(ctx)}
+	_, err = setHold(ctx, c.connection.Meta, hold, lead+min(ttl, math.MaxInt64-lead))
+	return convertError(err)
 }
 
-// DeleteHold removes the hold name. Removing an absent hold succeeds.
+// DeleteHold removes the hold name. Removing an absent hold succeeds. If it is the hold of a client's open snapshots, GC no longer waits
+// for that client's reads at earlier timestamps, which fail with ErrSnapshotTooOld once GC has passed them.
 func (c *Client) DeleteHold(ctx context.Context, name string) error {
 	if err := c.checkOpen(); err != nil {
 		return err
@@ -76,27 +80,32 @@ func (c *Client) DeleteHold(ctx context.Context, name string) error {
 // holdID identifies a hold. Only the hold of a client's open snapshots has an ownerSecret.
 type holdID struct{ name, ownerSecret string }
 
-func setHold(ctx context.Context, meta *metaclient.Client, id holdID, ts kv.Timestamp, ttl time.Duration) error {
-	hold := &pb.Hold{Name: id.name, OwnerSecret: id.ownerSecret, Timestamp: ts, TtlMs: uint64(ttl.Milliseconds())}
-	return sendHoldRequest(ctx, meta, transport.MethodSetHold, hold, &hold.RequestTs)
+// setHold returns the lowest timestamp that a hold of that name may protect.
+func setHold(ctx context.Context, meta *metaclient.Client, hold *pb.Hold, ttl time.Duration) (floorTS kv.Timestamp, err error) {
+	hold.TtlMs = uint64(ttl.Milliseconds())
+	response := new(pb.SetHoldResponse)
+	if err := sendHoldRequest(ctx, meta, transport.MethodSetHold, hold, response, &hold.RequestTs); err != nil {
+		return 0, err
+	}
+	return response.FloorTs, nil
 }
 
 func deleteHold(ctx context.Context, meta *metaclient.Client, id holdID) error {
 	request := &pb.DeleteHoldRequest{Name: id.name, OwnerSecret: id.ownerSecret}
-	return sendHoldRequest(ctx, meta, transport.MethodDeleteHold, request, &request.RequestTs)
+	return sendHoldRequest(ctx, meta, transport.MethodDeleteHold, request, &pb.Empty{}, &request.RequestTs)
 }
 
 // sendHoldRequest sends request with a new timestamp in its field requestTS. Meta orders the changes of a hold by that
 // timestamp, so an attempt that the network delays cannot undo a later call.
 func sendHoldRequest(
-	ctx context.Context, meta *metaclient.Client, method transport.Method, request transport.Message,
+	ctx context.Context, meta *metaclient.Client, method transport.Method, request, response transport.Message,
 	requestTS *kv.Timestamp,
 ) (err error) {
 	for {
 		if *requestTS, err = meta.GetTimestamp(ctx); err != nil {
 			return err
 		}
-		if err = meta.Call(ctx, method, request, &pb.Empty{}); !kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) {
+		if err = meta.Call(ctx, method, request, response); !kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) {
 			return err
 		}
 	}
@@ -112,6 +121,7 @@ type holdEntry struct {
 	isAged   bool // The entry has moved from its slot to the shard's aged entries.
 	isInPast bool // The entry was opened at an earlier timestamp.
 	isTooOld bool // The safe point has passed ts, so the entry must not keep the hold from protecting others.
+	isEnded  bool // ts is below the floor of the hold. Reads succeed until the safe point passes it.
 }
 
 // holdBlock has the slots of consecutive entries. An entry is usually released on another processor than the one that added it, so
@@ -294,7 +304,7 @@ func (h *snapshotHolder) runUpdateLoop(ctx context.Context) {
 func (h *snapshotHolder) findOldestTimestamp() (oldestTS kv.Timestamp, isNeeded bool) {
 	oldestTS = ^kv.Timestamp(0)
 	h.visitEntries(func(entry *holdEntry) {
-		if !entry.isTooOld {
+		if !entry.isTooOld && !entry.isEnded {
 			oldestTS, isNeeded = min(oldestTS, entry.ts), isNeeded || entry.isAged || entry.isInPast
 		}
 	})
@@ -314,9 +324,12 @@ func (h *snapshotHolder) updateHold(ctx context.Context, added *holdEntry) error
 		if added != nil && h.heldTS <= added.ts && time.Now().Before(h.validUntil) {
 			return nil
 		}
-		// isTooOld changes only under updateSlot.
+		// isTooOld and isEnded change only under updateSlot.
 		if added != nil && added.isTooOld {
 			return kv.NewTooOldError(added.ts, h.safePoint)
+		}
+		if added != nil && added.isEnded {
+			return nil
 		}
 		oldestTS, isNeeded := h.findOldestTimestamp()
 		if !isNeeded {
@@ -324,7 +337,11 @@ func (h *snapshotHolder) updateHold(ctx context.Context, added *holdEntry) error
 		}
 		ttl, sendTime := max(holdTTLFactor*h.getInterval(), minimumHoldTTL), time.Now()
 		h.mayExist, h.validUntil = true, time.Time{}
-		err := setHold(ctx, h.meta, h.id, oldestTS, ttl)
+		floorTS, err := setHold(ctx, h.meta, &pb.Hold{Name: h.id.name, OwnerSecret: h.id.ownerSecret, Timestamp: oldestTS}, ttl)
+		if err == nil && added == nil && oldestTS < floorTS { // The hold moves to the next entry, or is deleted.
+			h.visitEntries(func(entry *holdEntry) { entry.isEnded = entry.isEnded || oldestTS <= entry.ts && entry.ts < floorTS })
+			continue
+		}
 		if err == nil {
 			h.heldTS, h.validUntil = oldestTS, sendTime.Add(ttl/2)
 			return nil

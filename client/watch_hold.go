@@ -42,7 +42,7 @@ func (c *Client) startWatchHold(ctx context.Context, monitor *feed.Monitor, opti
 	interval, ttl := feed.PlanHoldRenewal(options.HoldTTL)
 	monitor.BeginMetaCall()
 	defer monitor.EndMetaCall()
-	if err := c.CreateHold(ctx, options.HoldName, afterTS, ttl); err != nil {
+	if err := c.CreateHold(feed.WithCursorHold(ctx, kv.Timestamp(options.Until)), options.HoldName, afterTS, ttl); err != nil {
 		return nil, err
 	}
 	h := &watchHold{
@@ -104,9 +104,11 @@ func (h *watchHold) recordReading(ctx context.Context) {
 // updateHold leaves a failure to the next call. If the hold has expired and GC has passed it, the stores report that.
 func (h *watchHold) updateHold(ctx context.Context) {
 	h.mutex.Lock()
-	hold := &pb.Hold{Name: h.name, Timestamp: h.processedTS, TtlMs: uint64(h.ttl.Milliseconds()), RequestTs: h.requestTS}
+	hold := &pb.Hold{
+		Name: h.name, Timestamp: h.processedTS, TtlMs: uint64(h.ttl.Milliseconds()), RequestTs: h.requestTS, IsFeedCursor: h.untilTS == 0,
+	}
 	h.mutex.Unlock()
-	if hold.RequestTs == 0 || h.meta.Call(ctx, transport.MethodSetHold, hold, &pb.Empty{}) != nil {
+	if hold.RequestTs == 0 || h.meta.Call(ctx, transport.MethodSetHold, hold, &pb.SetHoldResponse{}) != nil {
 		return
 	}
 	h.mutex.Lock()

@@ -166,13 +166,15 @@ groups:
           description: "The dashboard shows what limits it. Release that hold, or make every range available."
 
       - alert: PerkvChangeFeedLagging
-        # A store that has lost its leaders reports a stale age for a minute.
-        expr: min by (job, consumer) (perkv_feed_lag_seconds) > 300
+        # The stores report a consumer that runs, and meta the hold of one that has died. The window bridges a failover of meta.
+        expr: >-
+          max by (job, consumer) (perkv_feed_lag_seconds) > 300 or
+          max by (job, consumer) (max_over_time(perkv_meta_feed_lag_seconds[1m])) > 300
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The change feed consumer {{ $labels.consumer }} is {{ $value | humanizeDuration }} behind."
-          description: "Speed up the consumer, or look for an unavailable range or a long transaction with `perkv events` and `perkv status`."
+          description: "Restart or speed up the consumer, release the hold of a retired one, or look for an unavailable range or a long transaction with `perkv events` and `perkv status`."
 
       - alert: PerkvUpgradeNotFinalized
         expr: max by (job) (max_over_time(perkv_meta_is_upgrade_pending[5m])) == 1

@@ -70,7 +70,11 @@ tests:
       - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-healthy",le="+Inf"}', values: 0+100x1700}
       - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-faulty",le="+Inf"}', values: 0+100x1700}
       - {series: 'perkv_feed_lag_seconds{job="perkv-healthy",instance="leader",consumer="ledger"}', values: 1+0x1700}
-      - {series: 'perkv_feed_lag_seconds{job="perkv-healthy",instance="former-leader",consumer="ledger"}', values: 900+0x1700}
+      - {series: 'perkv_feed_lag_seconds{job="perkv-healthy",instance="former-leader",consumer="ledger"}', values: 60+0x1700}
+      - {series: 'perkv_meta_feed_lag_seconds{job="perkv-healthy",consumer="ledger"}', values: 6+0x1700}
+      - {series: 'perkv_meta_feed_lag_seconds{job="perkv-faulty",consumer="dead"}', values: 0+60x1700}
+      - {series: 'perkv_feed_lag_seconds{job="perkv-faulty",instance="other-span",consumer="unnamed"}', values: 1+0x1700}
+      - {series: 'perkv_feed_lag_seconds{job="perkv-faulty",instance="leader",consumer="unnamed"}', values: 900+0x1700}
       - {series: 'perkv_feed_lag_seconds{job="perkv-faulty",instance="leader",consumer="ledger"}', values: 900+0x1700}
       - {series: 'perkv_feed_lag_seconds{job="perkv-faulty",instance="leader",consumer="search"}', values: 1+0x1700}
     promql_expr_test:
@@ -96,7 +100,7 @@ tests:
           - {labels: '{alertname="PerkvSlowLogSync",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvSlowRequests",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvCompactionsBehind",alertstate="firing",job="perkv-faulty"}', value: 1}
-          - {labels: '{alertname="PerkvChangeFeedLagging",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvChangeFeedLagging",alertstate="firing",job="perkv-faulty"}', value: 3}
           - {labels: '{alertname="PerkvUpgradeNotFinalized",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvCertificateExpiring",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvGarbageCollectionStalled",alertstate="firing",job="perkv-faulty"}', value: 1}

@@ -73,6 +73,9 @@ type Feed struct {
 	// The first read sets these. The stores compare them with the recoveries of their ranges.
 	firstAfterTS, startTS kv.Timestamp
 	isFenced              atomic.Bool // A store or meta has reported the fence of a promotion.
+
+	cursorTS atomic.Uint64                   // The ResolvedTS of the last batch that the consumer of Watch has finished.
+	stores   atomic.Pointer[[]routing.Store] // The presumed leaders of the span, as of the last read.
 }
 
 // NewFeed returns a Feed, or an error if the cluster's version has no change feed.
@@ -84,7 +87,9 @@ func NewFeed(router *routing.Router, meta *metaclient.Client, config Config) (*F
 	config.MemoryLimit, config.SpillLimit = cmp.Or(config.MemoryLimit, defaultMemoryLimit), cmp.Or(config.SpillLimit, defaultSpillLimit)
 	config.Monitor = cmp.Or(config.Monitor, NewMonitor(""))
 	config.ConsumerName = cmp.Or(config.ConsumerName, config.Monitor.consumerName)
-	return &Feed{router: router, meta: meta, config: config, consumerID: rand.Uint64()}, nil
+	f := &Feed{router: router, meta: meta, config: config, consumerID: rand.Uint64()}
+	f.stores.Store(new([]routing.Store))
+	return f, nil
 }
 
 // Batch holds whole commits, ordered by commit timestamp and then by key.
@@ -97,6 +102,8 @@ type Batch struct {
 // has reached afterTS. An untilTS of 0 is no end; otherwise it is the ResolvedTS of the last batch.
 func (f *Feed) Watch(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver func(Batch) error) error {
 	f.config.Monitor.recordStart(afterTS)
+	f.cursorTS.Store(afterTS)
+	defer f.startCursorReports(ctx)()
 	finalTS := cmp.Or(untilTS, ^kv.Timestamp(0))
 	var maxLength kv.Timestamp // Of the next interval. It is 0 unless the feed has more changes to read than it can sort.
 	var capacity int64         // The size at which the last sort overflowed.
@@ -171,7 +178,11 @@ func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestam
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		return deliver(batch)
+		if err := deliver(batch); err != nil {
+			return err
+		}
+		f.cursorTS.Store(batch.ResolvedTS)
+		return nil
 	}}
 	if err := sorter.visitChanges(builder.addChange); err != nil {
 		return sorter.totalSize, err

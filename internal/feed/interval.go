@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -66,6 +68,7 @@ func (f *Feed) ReadInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, 
 		}
 		if isFirstAttempt {
 			f.rangeCount = spanCount
+			f.stores.Store(new(slices.Collect(maps.Keys(spansByStore))))
 		}
 		readers, readerContext := errgroup.WithContext(ctx)
 		readers.SetLimit(maxParallelRequestCount)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/security"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -157,6 +159,10 @@ func (s *service) streamPages(
 	ctx, _ = s.startReads(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// The gateway's own role holds back GC for the scan, so meta cannot bound that hold by the caller's role.
+	if s.config.TLS != nil && ctx.Value(requestChargeKey{}).(*requestCharge).callerRole == security.RoleReadOnly {
+		defer time.AfterFunc(transport.MaxReadOnlyGCDelay, cancel).Stop()
+	}
 	readTimer := time.AfterFunc(s.config.RequestTimeout, cancel)
 	defer readTimer.Stop()
 	var sendErr error

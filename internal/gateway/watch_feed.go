@@ -147,6 +147,7 @@ func (f *changeFeed) awaitBatchWithHold(ctx context.Context, holdTTL time.Durati
 	heldTS := cmp.Or(f.position.options.After, client.Timestamp(f.monitor.GetFirstCursor()))
 	interval, renewalTTL := feed.PlanHoldRenewal(holdTTL)
 	deadline, _ := ctx.Deadline()
+	ctx = feed.WithCursorHold(ctx, uint64(f.position.options.Until))
 	for {
 		renewalTime := time.Now()
 		if err := f.database.CreateHold(ctx, f.position.holdName, heldTS, renewalTTL); err != nil {

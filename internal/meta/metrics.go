@@ -45,7 +45,7 @@ func newMetrics(s *Server) *metrics {
 	addLeaderGauge("under_replicated_ranges", "Ranges with too few voters on stores that are up or in maintenance.",
 		func(l *leader) float64 { return float64(l.countUnexpectedlyUnderReplicated()) })
 	if s.config.Metrics != nil {
-		s.config.Metrics.MustRegister(maintenanceCollector{s}, slowNodeCollector{s})
+		s.config.Metrics.MustRegister(maintenanceCollector{s}, slowNodeCollector{s}, feedLagCollector{s})
 	}
 	addLeaderGauge("unavailable_ranges", "Ranges without a leader that can commit. An unreported span counts as one.",
 		func(l *leader) float64 { return float64(l.getSummary().UnavailableCount) })

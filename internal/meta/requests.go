@@ -100,34 +100,6 @@ func (l *leader) allocateRangeIDs(
 	)
 }
 
-func (l *leader) setHold(ctx context.Context, request *pb.Hold, _ *pb.Empty) error {
-	if request.TtlMs == 0 {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "hold %.64q has ttl_ms=0: expected a positive TTL", request.Name)
-	}
-	return l.changeHold(ctx, &pb.HoldChange{Name: request.Name, RequestTs: request.RequestTs, Hold: &pb.HoldRecord{
-		Name: request.Name, Timestamp: request.Timestamp,
-		ExpiryUptimeMs: l.clock.readUptimeMs() + min(request.TtlMs, maxDurationMs),
-	}})
-}
-
-func (l *leader) deleteHold(ctx context.Context, request *pb.DeleteHoldRequest, _ *pb.Empty) error {
-	return l.changeHold(ctx, &pb.HoldChange{Name: request.Name, RequestTs: request.RequestTs})
-}
-
-func (l *leader) changeHold(ctx context.Context, change *pb.HoldChange) error {
-	if err := validateHoldName(change.Name); err != nil {
-		return err
-	}
-	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ChangeHold{ChangeHold: change}})
-}
-
-func validateHoldName(name string) error {
-	if name == "" || len(name) > maxNameSize {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "hold name has %d bytes: expected 1 to %d", len(name), maxNameSize)
-	}
-	return nil
-}
-
 func (l *leader) scatterRanges(
 	_ context.Context,
 	request *pb.ScatterRangesRequest,

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"cmp"
-	"strings"
 	"sync"
 	"time"
 
@@ -11,13 +9,6 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
 	pb "github.com/perkv/perkv/proto/perkvpb"
-)
-
-const (
-	// consumerTimeout is the time after its last request for which metrics show a consumer.
-	consumerTimeout = time.Minute
-	// These bound the memory and the labels of the metrics.
-	maxTrackedConsumerCount, maxConsumerNameSize = 1024, 128
 )
 
 // feedMetrics exports the consumers of change feeds that read from a store. It implements prometheus.Collector.
@@ -43,7 +34,7 @@ func newFeedMetrics(registerer prometheus.Registerer, engine *mvcc.Engine) *feed
 	m := &feedMetrics{
 		requests:      prometheus.NewCounter(prometheus.CounterOpts{Name: "perkv_feed_requests_total", Help: "Requests for changes."}),
 		loggedChanges: changes.WithLabelValues("log"), scannedChanges: changes.WithLabelValues("scan"),
-		countDescription: prometheus.NewDesc("perkv_feed_consumers", "Consumers that read changes in the last minute.", nil, nil),
+		countDescription: prometheus.NewDesc("perkv_feed_consumers", "Consumers that read changes or reported their cursor in the last minute.", nil, nil),
 		lagDescription: prometheus.NewDesc("perkv_feed_lag_seconds",
 			"Age of the oldest cursor among those consumers, by hold name.", []string{"consumer"}, nil),
 		consumers: make(map[uint64]feedConsumer),
@@ -56,11 +47,10 @@ func newFeedMetrics(registerer prometheus.Registerer, engine *mvcc.Engine) *feed
 
 func (m *feedMetrics) recordRequest(request *pb.ReadChangesRequest) {
 	m.requests.Inc()
-	name := request.ConsumerName[:min(len(request.ConsumerName), maxConsumerNameSize)]
-	name = cmp.Or(strings.Clone(strings.ToValidUTF8(name, "?")), "unnamed") // The request aliases its whole frame.
+	name := kv.GetConsumerLabel(request.ConsumerName)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if _, isTracked := m.consumers[request.ConsumerId]; isTracked || len(m.consumers) < maxTrackedConsumerCount {
+	if _, isTracked := m.consumers[request.ConsumerId]; isTracked || len(m.consumers) < kv.MaxConsumerLabelCount {
 		m.consumers[request.ConsumerId] = feedConsumer{name, request.AfterTs, time.Now()}
 	}
 }
@@ -74,7 +64,7 @@ func (m *feedMetrics) expireConsumers() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for id, consumer := range m.consumers {
-		if time.Since(consumer.requestTime) > consumerTimeout {
+		if time.Since(consumer.requestTime) > kv.ConsumerTimeout {
 			delete(m.consumers, id)
 		}
 	}

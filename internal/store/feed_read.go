@@ -62,6 +62,10 @@ type changeSpanState struct {
 }
 
 func (c *changeRead) serveRequest(ctx context.Context) error {
+	if c.request.IsCursorReport {
+		c.metrics.recordRequest(c.request)
+		return nil
+	}
 	if err := validateChangeRequest(c.request); err != nil {
 		return err
 	}

@@ -17,6 +17,9 @@ const ClientHoldPrefix = "client/"
 // MaxClientHoldTTL is the longest time for which such a hold outlives its client.
 const MaxClientHoldTTL = 3 * time.Minute
 
+// MaxReadOnlyGCDelay is the longest time beyond the GC retention for which a read-only client keeps a timestamp readable.
+const MaxReadOnlyGCDelay = 24 * time.Hour
+
 // ClientNameSeparator precedes the optional client name at the end of the name of such a hold.
 const ClientNameSeparator = "@"
 
@@ -98,7 +101,7 @@ func (c *serverConnection) authorizeFrame(header FrameHeader) error {
 	return kv.NewError(code, "method %d requires a cluster id: the caller presented none", header.Method)
 }
 
-// authorizeRequest applies the rules that depend on the content of request.
+// authorizeRequest applies the rules that depend on the content of request. It marks the hold of a read-only caller.
 func authorizeRequest(role security.Role, method Method, request Message) error {
 	if role > security.RoleReadOnly || method != MethodSetHold && method != MethodDeleteHold {
 		return nil
@@ -111,9 +114,12 @@ func authorizeRequest(role security.Role, method Method, request Message) error 
 		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
 			"the %s role may change only the %q hold of its own open snapshots", role, ClientHoldPrefix)
 	}
-	if hold, ok := request.(*pb.Hold); ok && hold.TtlMs > uint64(MaxClientHoldTTL.Milliseconds()) {
-		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
-			"hold has ttl_ms=%d: the %s role may set at most %s", hold.TtlMs, role, MaxClientHoldTTL)
+	if hold, ok := request.(*pb.Hold); ok {
+		if hold.TtlMs > uint64(MaxClientHoldTTL.Milliseconds()) {
+			return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
+				"hold has ttl_ms=%d: the %s role may set at most %s", hold.TtlMs, role, MaxClientHoldTTL)
+		}
+		hold.IsCallerReadOnly = true
 	}
 	return nil
 }

@@ -104,7 +104,12 @@ func (s *Server) authorizeForwarding(pool *Pool, request *forwardRequest, respon
 			s.config.Address, method, request.target.address)
 	}
 	responder.method = method
-	return handler.checkRequest(*request.request.(*encodedMessage), responder)
+	payload := *request.request.(*encodedMessage)
+	if method == MethodSetHold { // The target sees the proxy's role, so it needs the request as authorizeRequest has marked it.
+		request.request = new(pb.Hold)
+		return decodeRequest(payload, request.request, responder)
+	}
+	return handler.checkRequest(payload, responder)
 }
 
 // forwardCall passes the reply on unchanged. A failure of the connection is always an unknown outcome, since a duplicate

@@ -78,7 +78,7 @@ const (
 	MethodRegisterStore    Method = 70 // RegisterStoreRequest, RegisterStoreResponse.
 	MethodStoreHeartbeat   Method = 71 // StoreHeartbeatRequest, StoreHeartbeatResponse.
 	MethodAllocateRangeIDs Method = 72 // AllocateRangeIdsRequest, AllocateRangeIdsResponse.
-	MethodSetHold          Method = 73 // Hold, Empty.
+	MethodSetHold          Method = 73 // Hold, SetHoldResponse.
 	MethodDeleteHold       Method = 74 // DeleteHoldRequest, Empty.
 	MethodRemoveNode       Method = 75 // RemoveNodeRequest, Empty.
 	MethodScatterRanges    Method = 76 // ScatterRangesRequest, ScatterRangesResponse.

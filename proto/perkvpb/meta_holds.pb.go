@@ -31,10 +31,12 @@ type Hold struct {
 	TtlMs     uint64                 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // In a status, the remaining time.
 	// A new timestamp for each call, which its retries repeat. A request has no effect after one for the same name with a
 	// later request_ts. CODE_WRITE_CONFLICT asks for a new one.
-	RequestTs     uint64 `protobuf:"varint,4,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
-	OwnerSecret   string `protobuf:"bytes,5,opt,name=owner_secret,json=ownerSecret,proto3" json:"owner_secret,omitempty"` // The text from which the name of a client's own hold is derived.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestTs        uint64 `protobuf:"varint,4,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
+	OwnerSecret      string `protobuf:"bytes,5,opt,name=owner_secret,json=ownerSecret,proto3" json:"owner_secret,omitempty"`                       // The text from which the name of a client's own hold is derived.
+	IsFeedCursor     bool   `protobuf:"varint,280,opt,name=is_feed_cursor,json=isFeedCursor,proto3" json:"is_feed_cursor,omitempty"`               // The timestamp is the cursor of a change feed without an end, so its age is that consumer's lag.
+	IsCallerReadOnly bool   `protobuf:"varint,281,opt,name=is_caller_read_only,json=isCallerReadOnly,proto3" json:"is_caller_read_only,omitempty"` // The first server that receives the request sets it, from the caller's certificate.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
@@ -102,6 +104,64 @@ func (x *Hold) GetOwnerSecret() string {
 	return ""
 }
 
+func (x *Hold) GetIsFeedCursor() bool {
+	if x != nil {
+		return x.IsFeedCursor
+	}
+	return false
+}
+
+func (x *Hold) GetIsCallerReadOnly() bool {
+	if x != nil {
+		return x.IsCallerReadOnly
+	}
+	return false
+}
+
+type SetHoldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FloorTs       uint64                 `protobuf:"varint,1,opt,name=floor_ts,json=floorTs,proto3" json:"floor_ts,omitempty"` // As in HoldChange. If it exceeds the requested timestamp, the hold is at floor_ts instead.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHoldResponse) Reset() {
+	*x = SetHoldResponse{}
+	mi := &file_perkvpb_meta_holds_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHoldResponse) ProtoMessage() {}
+
+func (x *SetHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_holds_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHoldResponse.ProtoReflect.Descriptor instead.
+func (*SetHoldResponse) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_holds_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetHoldResponse) GetFloorTs() uint64 {
+	if x != nil {
+		return x.FloorTs
+	}
+	return 0
+}
+
 type DeleteHoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -113,7 +173,7 @@ type DeleteHoldRequest struct {
 
 func (x *DeleteHoldRequest) Reset() {
 	*x = DeleteHoldRequest{}
-	mi := &file_perkvpb_meta_holds_proto_msgTypes[1]
+	mi := &file_perkvpb_meta_holds_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -125,7 +185,7 @@ func (x *DeleteHoldRequest) String() string {
 func (*DeleteHoldRequest) ProtoMessage() {}
 
 func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_holds_proto_msgTypes[1]
+	mi := &file_perkvpb_meta_holds_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -138,7 +198,7 @@ func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldRequest.ProtoReflect.Descriptor instead.
 func (*DeleteHoldRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_holds_proto_rawDescGZIP(), []int{1}
+	return file_perkvpb_meta_holds_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DeleteHoldRequest) GetName() string {
@@ -166,14 +226,18 @@ var File_perkvpb_meta_holds_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_holds_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_holds.proto\x12\rperkv.cluster\"\x91\x01\n" +
+	"\x18perkvpb/meta_holds.proto\x12\rperkv.cluster\"\xe8\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
 	"request_ts\x18\x04 \x01(\x04R\trequestTs\x12!\n" +
-	"\fowner_secret\x18\x05 \x01(\tR\vownerSecret\"i\n" +
+	"\fowner_secret\x18\x05 \x01(\tR\vownerSecret\x12%\n" +
+	"\x0eis_feed_cursor\x18\x98\x02 \x01(\bR\fisFeedCursor\x12.\n" +
+	"\x13is_caller_read_only\x18\x99\x02 \x01(\bR\x10isCallerReadOnly\",\n" +
+	"\x0fSetHoldResponse\x12\x19\n" +
+	"\bfloor_ts\x18\x01 \x01(\x04R\afloorTs\"i\n" +
 	"\x11DeleteHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -192,10 +256,11 @@ func file_perkvpb_meta_holds_proto_rawDescGZIP() []byte {
 	return file_perkvpb_meta_holds_proto_rawDescData
 }
 
-var file_perkvpb_meta_holds_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_perkvpb_meta_holds_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_perkvpb_meta_holds_proto_goTypes = []any{
 	(*Hold)(nil),              // 0: perkv.cluster.Hold
-	(*DeleteHoldRequest)(nil), // 1: perkv.cluster.DeleteHoldRequest
+	(*SetHoldResponse)(nil),   // 1: perkv.cluster.SetHoldResponse
+	(*DeleteHoldRequest)(nil), // 2: perkv.cluster.DeleteHoldRequest
 }
 var file_perkvpb_meta_holds_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -216,7 +281,7 @@ func file_perkvpb_meta_holds_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_holds_proto_rawDesc), len(file_perkvpb_meta_holds_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

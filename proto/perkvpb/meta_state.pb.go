@@ -285,6 +285,7 @@ type HoldRecord struct {
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Timestamp      uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	ExpiryUptimeMs uint64                 `protobuf:"varint,3,opt,name=expiry_uptime_ms,json=expiryUptimeMs,proto3" json:"expiry_uptime_ms,omitempty"`
+	IsFeedCursor   bool                   `protobuf:"varint,280,opt,name=is_feed_cursor,json=isFeedCursor,proto3" json:"is_feed_cursor,omitempty"` // As in Hold.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -340,12 +341,20 @@ func (x *HoldRecord) GetExpiryUptimeMs() uint64 {
 	return 0
 }
 
+func (x *HoldRecord) GetIsFeedCursor() bool {
+	if x != nil {
+		return x.IsFeedCursor
+	}
+	return false
+}
+
 // HoldChange sets or deletes the hold name, unless a later request has changed it.
 type HoldChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	RequestTs     uint64                 `protobuf:"varint,2,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
-	Hold          *HoldRecord            `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // Absent for a deletion, and in MetaState.
+	Hold          *HoldRecord            `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"`                         // Absent for a deletion, and in MetaState.
+	FloorTs       uint64                 `protobuf:"varint,280,opt,name=floor_ts,json=floorTs,proto3" json:"floor_ts,omitempty"` // No hold of this name protects an earlier timestamp again. It never decreases, whatever request_ts is.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +408,13 @@ func (x *HoldChange) GetHold() *HoldRecord {
 		return x.Hold
 	}
 	return nil
+}
+
+func (x *HoldChange) GetFloorTs() uint64 {
+	if x != nil {
+		return x.FloorTs
+	}
+	return 0
 }
 
 // TimestampSample records that the oracle had issued timestamp by uptime_ms.
@@ -2506,18 +2522,20 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\bfounders\x18\x03 \x03(\v2\x19.perkv.cluster.NodeRecordR\bfounders\x12'\n" +
 	"\x0fcluster_version\x18d \x01(\rR\x0eclusterVersion\x12\x1e\n" +
 	"\n" +
-	"meta_epoch\x18\xf5\x01 \x01(\rR\tmetaEpoch\"h\n" +
+	"meta_epoch\x18\xf5\x01 \x01(\rR\tmetaEpoch\"\x8f\x01\n" +
 	"\n" +
 	"HoldRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12(\n" +
-	"\x10expiry_uptime_ms\x18\x03 \x01(\x04R\x0eexpiryUptimeMs\"n\n" +
+	"\x10expiry_uptime_ms\x18\x03 \x01(\x04R\x0eexpiryUptimeMs\x12%\n" +
+	"\x0eis_feed_cursor\x18\x98\x02 \x01(\bR\fisFeedCursor\"\x8a\x01\n" +
 	"\n" +
 	"HoldChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_ts\x18\x02 \x01(\x04R\trequestTs\x12-\n" +
-	"\x04hold\x18\x03 \x01(\v2\x19.perkv.cluster.HoldRecordR\x04hold\"L\n" +
+	"\x04hold\x18\x03 \x01(\v2\x19.perkv.cluster.HoldRecordR\x04hold\x12\x1a\n" +
+	"\bfloor_ts\x18\x98\x02 \x01(\x04R\afloorTs\"L\n" +
 	"\x0fTimestampSample\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x04R\buptimeMs\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"c\n" +

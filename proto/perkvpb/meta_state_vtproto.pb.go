@@ -83,6 +83,7 @@ func (m *HoldRecord) CloneVT() *HoldRecord {
 	r.Name = m.Name
 	r.Timestamp = m.Timestamp
 	r.ExpiryUptimeMs = m.ExpiryUptimeMs
+	r.IsFeedCursor = m.IsFeedCursor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -102,6 +103,7 @@ func (m *HoldChange) CloneVT() *HoldChange {
 	r.Name = m.Name
 	r.RequestTs = m.RequestTs
 	r.Hold = m.Hold.CloneVT()
+	r.FloorTs = m.FloorTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1048,6 +1050,9 @@ func (this *HoldRecord) EqualVT(that *HoldRecord) bool {
 	if this.ExpiryUptimeMs != that.ExpiryUptimeMs {
 		return false
 	}
+	if this.IsFeedCursor != that.IsFeedCursor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1071,6 +1076,9 @@ func (this *HoldChange) EqualVT(that *HoldChange) bool {
 		return false
 	}
 	if !this.Hold.EqualVT(that.Hold) {
+		return false
+	}
+	if this.FloorTs != that.FloorTs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2912,6 +2920,18 @@ func (m *HoldRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFeedCursor {
+		i--
+		if m.IsFeedCursor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ExpiryUptimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryUptimeMs))
 		i--
@@ -2961,6 +2981,13 @@ func (m *HoldChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FloorTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorTs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Hold != nil {
 		size, err := m.Hold.MarshalToSizedBufferVT(dAtA[:i])
@@ -5369,6 +5396,9 @@ func (m *HoldRecord) SizeVT() (n int) {
 	if m.ExpiryUptimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryUptimeMs))
 	}
+	if m.IsFeedCursor {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5389,6 +5419,9 @@ func (m *HoldChange) SizeVT() (n int) {
 	if m.Hold != nil {
 		l = m.Hold.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FloorTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FloorTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6933,6 +6966,26 @@ func (m *HoldRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFeedCursor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFeedCursor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7071,6 +7124,25 @@ func (m *HoldChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FloorTs", wireType)
+			}
+			m.FloorTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FloorTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13139,6 +13211,26 @@ func (m *HoldRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFeedCursor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFeedCursor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13281,6 +13373,25 @@ func (m *HoldChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FloorTs", wireType)
+			}
+			m.FloorTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FloorTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

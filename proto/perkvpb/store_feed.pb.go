@@ -32,8 +32,9 @@ type ReadChangesRequest struct {
 	Spans                 []*ChangeSpan          `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	IncludesPreviousValue bool                   `protobuf:"varint,4,opt,name=includes_previous_value,json=includesPreviousValue,proto3" json:"includes_previous_value,omitempty"`
 	// These identify the consumer in metrics.
-	ConsumerId   uint64 `protobuf:"varint,5,opt,name=consumer_id,json=consumerId,proto3" json:"consumer_id,omitempty"`
-	ConsumerName string `protobuf:"bytes,6,opt,name=consumer_name,json=consumerName,proto3" json:"consumer_name,omitempty"`
+	ConsumerId     uint64 `protobuf:"varint,5,opt,name=consumer_id,json=consumerId,proto3" json:"consumer_id,omitempty"`
+	ConsumerName   string `protobuf:"bytes,6,opt,name=consumer_name,json=consumerName,proto3" json:"consumer_name,omitempty"`
+	IsCursorReport bool   `protobuf:"varint,280,opt,name=is_cursor_report,json=isCursorReport,proto3" json:"is_cursor_report,omitempty"` // The request has no spans, and only keeps after_ts in the metrics.
 	// The cursor from which the consumer has started, and a timestamp that was issued before its first request.
 	FirstAfterTs  uint64 `protobuf:"varint,250,opt,name=first_after_ts,json=firstAfterTs,proto3" json:"first_after_ts,omitempty"`
 	FeedStartTs   uint64 `protobuf:"varint,251,opt,name=feed_start_ts,json=feedStartTs,proto3" json:"feed_start_ts,omitempty"`
@@ -111,6 +112,13 @@ func (x *ReadChangesRequest) GetConsumerName() string {
 		return x.ConsumerName
 	}
 	return ""
+}
+
+func (x *ReadChangesRequest) GetIsCursorReport() bool {
+	if x != nil {
+		return x.IsCursorReport
+	}
+	return false
 }
 
 func (x *ReadChangesRequest) GetFirstAfterTs() uint64 {
@@ -324,7 +332,7 @@ var File_perkvpb_store_feed_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/store_feed.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xc5\x02\n" +
+	"\x18perkvpb/store_feed.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xf0\x02\n" +
 	"\x12ReadChangesRequest\x12\x19\n" +
 	"\bafter_ts\x18\x01 \x01(\x04R\aafterTs\x12\x19\n" +
 	"\buntil_ts\x18\x02 \x01(\x04R\auntilTs\x12/\n" +
@@ -332,7 +340,8 @@ const file_perkvpb_store_feed_proto_rawDesc = "" +
 	"\x17includes_previous_value\x18\x04 \x01(\bR\x15includesPreviousValue\x12\x1f\n" +
 	"\vconsumer_id\x18\x05 \x01(\x04R\n" +
 	"consumerId\x12#\n" +
-	"\rconsumer_name\x18\x06 \x01(\tR\fconsumerName\x12%\n" +
+	"\rconsumer_name\x18\x06 \x01(\tR\fconsumerName\x12)\n" +
+	"\x10is_cursor_report\x18\x98\x02 \x01(\bR\x0eisCursorReport\x12%\n" +
 	"\x0efirst_after_ts\x18\xfa\x01 \x01(\x04R\ffirstAfterTs\x12#\n" +
 	"\rfeed_start_ts\x18\xfb\x01 \x01(\x04R\vfeedStartTs\"_\n" +
 	"\n" +

@@ -30,6 +30,7 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 	r.IncludesPreviousValue = m.IncludesPreviousValue
 	r.ConsumerId = m.ConsumerId
 	r.ConsumerName = m.ConsumerName
+	r.IsCursorReport = m.IsCursorReport
 	r.FirstAfterTs = m.FirstAfterTs
 	r.FeedStartTs = m.FeedStartTs
 	if rhs := m.Spans; rhs != nil {
@@ -170,6 +171,9 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 	if this.FeedStartTs != that.FeedStartTs {
 		return false
 	}
+	if this.IsCursorReport != that.IsCursorReport {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -301,6 +305,18 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCursorReport {
+		i--
+		if m.IsCursorReport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.FeedStartTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedStartTs))
@@ -573,6 +589,9 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 	}
 	if m.FeedStartTs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedStartTs))
+	}
+	if m.IsCursorReport {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -856,6 +875,26 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCursorReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCursorReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1530,6 +1569,26 @@ func (m *ReadChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCursorReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCursorReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,9 +35,7 @@ func (s State) ExtractDiscardedState(successor State) *pb.DiscardedMetaState {
 
 // getHoldRequestTS returns the request timestamp of the last change of the hold name, or else an upper bound on it.
 func (s State) getHoldRequestTS(name string) kv.Timestamp {
-	index, found := slices.BinarySearchFunc(s.HoldChanges, name, func(change *pb.HoldChange, name string) int {
-		return cmp.Compare(change.Name, name)
-	})
+	index, found := s.findHoldChange(name)
 	if !found {
 		return s.HoldChangeFloor
 	}

@@ -10,12 +10,25 @@ import (
 
 const maxHoldChangeCount = 4096
 
-// changeHold applies change, unless the hold has had a change with the same or a later request timestamp. That one is
-// the same call, a later call, or a concurrent call, which may count as later.
-func (d Draft) changeHold(change *pb.HoldChange) error {
-	index, found := slices.BinarySearchFunc(d.HoldChanges, change.Name, func(last *pb.HoldChange, name string) int {
+func (s State) findHoldChange(name string) (int, bool) {
+	return slices.BinarySearchFunc(s.HoldChanges, name, func(last *pb.HoldChange, name string) int {
 		return cmp.Compare(last.Name, name)
 	})
+}
+
+// GetHoldFloor returns the lowest timestamp that a hold of that name may protect. Each renewal of the hold keeps it in HoldChanges.
+func (s State) GetHoldFloor(name string) kv.Timestamp {
+	if index, found := s.findHoldChange(name); found {
+		return s.HoldChanges[index].FloorTs
+	}
+	return 0
+}
+
+// changeHold applies change, unless the hold has had a change with the same or a later request timestamp. That one is
+// the same call, a later call, or a concurrent call, which may count as later. change.FloorTs applies in either case.
+func (d Draft) changeHold(change *pb.HoldChange) error {
+	index, found := d.findHoldChange(change.Name)
+	recorded := &pb.HoldChange{Name: change.Name, RequestTs: change.RequestTs, FloorTs: max(change.FloorTs, d.GetHoldFloor(change.Name))}
 	switch {
 	case change.RequestTs > d.OracleBound:
 		return kv.NewError(pb.Code_CODE_FUTURE_TIMESTAMP, "request_ts=%d is ahead of the oracle", change.RequestTs)
@@ -23,7 +36,7 @@ func (d Draft) changeHold(change *pb.HoldChange) error {
 		return kv.NewError(pb.Code_CODE_WRITE_CONFLICT,
 			"request_ts=%d: expected a new timestamp, above %d", change.RequestTs, d.HoldChangeFloor)
 	case found && change.RequestTs <= d.HoldChanges[index].RequestTs:
-		return nil
+		recorded.RequestTs = d.HoldChanges[index].RequestTs
 	case change.Hold == nil:
 		d.deleteHold(change.Name)
 	default:
@@ -31,12 +44,16 @@ func (d Draft) changeHold(change *pb.HoldChange) error {
 			return err
 		}
 	}
+	if holdIndex, isHeld := d.findHold(change.Name); isHeld && d.Holds[holdIndex].Timestamp < recorded.FloorTs {
+		raised := d.Holds[holdIndex].CloneVT()
+		raised.Timestamp = recorded.FloorTs
+		d.Holds = slices.Concat(d.Holds[:holdIndex], []*pb.HoldRecord{raised}, d.Holds[holdIndex+1:])
+	}
 	endIndex := index
 	if found {
 		endIndex++
 	}
-	recorded := []*pb.HoldChange{{Name: change.Name, RequestTs: change.RequestTs}}
-	d.HoldChanges = slices.Concat(d.HoldChanges[:index], recorded, d.HoldChanges[endIndex:])
+	d.HoldChanges = slices.Concat(d.HoldChanges[:index], []*pb.HoldChange{recorded}, d.HoldChanges[endIndex:])
 	if len(d.HoldChanges) > maxHoldChangeCount {
 		oldest := slices.MinFunc(d.HoldChanges, func(a, b *pb.HoldChange) int { return cmp.Compare(a.RequestTs, b.RequestTs) })
 		d.HoldChangeFloor = oldest.RequestTs

@@ -22,7 +22,7 @@ var (
 	ErrKeyExists = errors.New("key exists")
 	// ErrConditionFailed reports that a condition of a batch does not hold.
 	ErrConditionFailed = errors.New("condition failed")
-	// ErrSnapshotTooOld reports a timestamp below the GC safe point.
+	// ErrSnapshotTooOld reports a timestamp below the read safe point, or a commit token whose outcome is no longer recorded.
 	ErrSnapshotTooOld = errors.New("snapshot too old")
 	// ErrFutureTimestamp reports a timestamp that the oracle has not reached.
 	ErrFutureTimestamp = errors.New("future timestamp")
@@ -30,9 +30,10 @@ var (
 	ErrTooLarge = errors.New("too large")
 	// ErrOverloaded reports that the cluster refuses new work. The caller should lower its rate.
 	ErrOverloaded = errors.New("cluster overloaded")
-	// ErrUnavailable reports that the oracle or a range did not answer before the context ended.
+	// ErrUnavailable reports that the oracle or a range did not answer before the context ended. NewClient returns it
+	// after one attempt on each endpoint, and a call that needs a finalized upgrade returns it at once.
 	ErrUnavailable = errors.New("cluster unavailable")
-	// ErrDiskFull reports that a store has no space for new writes.
+	// ErrDiskFull reports that too few stores of a range have space for new writes.
 	ErrDiskFull = errors.New("disk full")
 	// ErrInvalidArgument reports an argument that no retry can make valid, such as an empty key.
 	ErrInvalidArgument = errors.New("invalid argument")

@@ -20,14 +20,24 @@ func listMappers() []kong.Option {
 	return mappers
 }
 
-// popText returns the next argument, byte for byte. It rejects a blank one unless the field has the tag allowempty: an unset shell
+// popArgument returns the next argument, byte for byte. With hyphen-prefixed parameters, kong would return the end of the command
+// line as the text "EOL".
+func popArgument(ctx *kong.DecodeContext, description string) (string, error) {
+	token := ctx.Scan.Pop()
+	if token.IsEOL() {
+		return "", fmt.Errorf("the value is absent: expected a %s", description)
+	}
+	return token.String(), nil
+}
+
+// popText is popArgument that rejects a blank one unless the field has the tag allowempty: an unset shell
 // variable produces it, and the default of the flag may select more, or check less, than the caller has meant.
 func popText(ctx *kong.DecodeContext, description string) (string, error) {
-	token, err := ctx.Scan.PopValue(description)
-	if err == nil && strings.TrimSpace(token.String()) == "" && !ctx.Value.Tag.Has("allowempty") {
+	text, err := popArgument(ctx, description)
+	if err == nil && strings.TrimSpace(text) == "" && !ctx.Value.Tag.Has("allowempty") {
 		err = fmt.Errorf("the value is empty: expected a %s", description)
 	}
-	return token.String(), err
+	return text, err
 }
 
 // popName is popText for a value that cannot be a flag. Keys and numbers may start with a hyphen, so kong allows that.

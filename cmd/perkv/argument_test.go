@@ -105,3 +105,19 @@ func TestNumbersAndSizesParseAsMeantOrFail(t *testing.T) {
 		}
 	}
 }
+
+// An unset shell variable without quotes leaves the last flag without a value.
+func TestEveryFlagRejectsAnAbsentValue(t *testing.T) {
+	parser := mustNewParser(t)
+	for _, command := range parser.Model.Leaves(true) {
+		for _, flag := range command.Flags {
+			if flag.IsBool() || flag.Name == "value-file" { // That fails when it is read.
+				continue
+			}
+			_, err := parser.Parse(append(strings.Fields(command.Path()), "--"+flag.Name))
+			if err == nil || !strings.Contains(err.Error(), "--"+flag.Name+":") {
+				t.Errorf("%s --%s has the error %v: expected one that names the flag", command.Path(), flag.Name, err)
+			}
+		}
+	}
+}

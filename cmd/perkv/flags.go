@@ -188,8 +188,8 @@ type bytesArgument struct {
 }
 
 func (a *bytesArgument) Decode(ctx *kong.DecodeContext) error {
-	token, err := ctx.Scan.PopValue("bytes")
-	*a = bytesArgument{[]byte(token.String()), true}
+	text, err := popArgument(ctx, "key or value")
+	*a = bytesArgument{[]byte(text), true}
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/version"
 )
 
 // fixture is an archive with a directory for each node, the directory "backup", and manifest.json. The generator derives
@@ -24,6 +25,7 @@ type fixture struct {
 
 	NodeIDs        map[string]kv.NodeID
 	RemovedNodeIDs []kv.NodeID
+	ClusterVersion version.Version
 	BackupTS       client.Timestamp
 	HoldTS         client.Timestamp // Of the hold called "audit".
 	Commits        []commit
@@ -56,7 +58,7 @@ func runFixtures(t *testing.T, test func(*testing.T, *fixture)) {
 			defer archive.Close()
 			manifest, err := fs.ReadFile(archive, "manifest.json")
 			requireSuccess(t, err)
-			f := &fixture{archive: archive}
+			f := &fixture{archive: archive, ClusterVersion: version.Version1}
 			requireSuccess(t, json.Unmarshal(manifest, f))
 			slices.SortFunc(f.Commits, func(a, b commit) int { return cmp.Compare(a.CommitTS, b.CommitTS) })
 			test(t, f)

@@ -16,7 +16,6 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
-	"github.com/perkv/perkv/internal/version"
 )
 
 // upgrade is a cluster of the current version on the data directories of a fixture.
@@ -79,8 +78,9 @@ func (u upgrade) finalizeUpgrade() {
 	u.T.Helper()
 	status, err := (&admin.Session{Connection: u.Admin}).GetStatus(u.Context)
 	u.Require(err)
-	if status.Upgrade.ClusterVersion != version.Version1 || len(status.ListNodes()) != len(u.NodeIDs) {
-		u.T.Fatalf("upgrade=%+v nodes=%+v: expected cluster version 1 and the nodes %v", status.Upgrade, status.ListNodes(), u.NodeIDs)
+	if status.Upgrade.ClusterVersion != u.ClusterVersion || len(status.ListNodes()) != len(u.NodeIDs) {
+		u.T.Fatalf("upgrade=%+v nodes=%+v: expected cluster version %d and the nodes %v",
+			status.Upgrade, status.ListNodes(), u.ClusterVersion, u.NodeIDs)
 	}
 	u.Require(u.FinalizeUpgrade(u.Context))
 }

@@ -18,8 +18,9 @@ import (
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/mvcc"
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -35,12 +36,13 @@ type callID struct {
 	id             uint64
 }
 
-// interceptor drops every request that resolves a lock on another store, and every reply to a batch. It keeps a group
+// interceptor drops every request that resolves a lock on another store, and every reply to a batch other than a sequenced one. It keeps a group
 // of the cases called "undecided" from committing by dropping the reply to its remote prewrite.
 type interceptor struct {
 	requests  sync.Map // By callID.
 	responses sync.Map // *pb.ExecuteBatchResponse by batch id.
 	undecided sync.Map // The remote *pb.PrewriteRequest, which has been applied, by start timestamp.
+	prewrites sync.Map // The keys of the applied prewrites.
 }
 
 func (i *interceptor) filterFrame(from, to string, frame simnet.FrameInfo) simnet.Action {
@@ -58,6 +60,9 @@ func (i *interceptor) filterFrame(from, to string, frame simnet.FrameInfo) simne
 		return simnet.Action{}
 	}
 	payload, _ := i.requests.Load(callID{to, from, frame.ID})
+	if bytes.Contains(payload.([]byte), []byte("/sequence")) {
+		return simnet.Action{}
+	}
 	if frame.Method == transport.MethodExecuteBatch {
 		request, response := &pb.ExecuteBatchRequest{}, &pb.ExecuteBatchResponse{}
 		checkError(errors.Join(request.UnmarshalVT(payload.([]byte)), response.UnmarshalVT(frame.Payload)))
@@ -66,6 +71,9 @@ func (i *interceptor) filterFrame(from, to string, frame simnet.FrameInfo) simne
 	}
 	request := &pb.PrewriteRequest{}
 	checkError(request.UnmarshalVT(payload.([]byte)))
+	for _, mutation := range request.Mutations {
+		i.prewrites.Store(string(mutation.Key), true)
+	}
 	isUndecided := strings.HasPrefix(to, "store") && bytes.Contains(request.PrimaryKey, []byte("-undecided")) &&
 		len(request.Mutations) >= minGroupBatchCount*remoteKeysPerBatch
 	if isUndecided {
@@ -189,9 +197,9 @@ func (c *batchCase) getKeys(index int) (keys [][]byte) {
 func (g *generator) prepareBatches(name string) *batchCase {
 	c := &batchCase{name: name, isShared: strings.Contains(name, "shared")}
 	c.home, c.remote = g.selectPrefixes(name)
-	clientContext := ctx
+	clientContext := batch.WithoutFastPath(ctx) // Only a home forms groups.
 	if c.isShared {
-		clientContext = batch.WithSharedHomes(ctx)
+		clientContext = batch.WithSharedHomes(clientContext)
 	}
 	c.database = checkResult(g.NewClient(clientContext, strings.ReplaceAll(name, "/", "-")))
 	var initial []client.KeyValue
@@ -266,6 +274,13 @@ func (g *generator) recordBatches(c *batchCase) {
 			}
 		}
 	}
+	for index := range batchCount { // An aborted attempt keeps its remote locks, unless its retry has resolved them.
+		keys := c.getKeys(index)
+		_, isPrewritten := g.interceptor.prewrites.Load(string(keys[2]))
+		if isPrewritten && !slices.ContainsFunc(g.LockedKeys, func(key []byte) bool { return bytes.Equal(key, keys[2]) }) {
+			g.abortedKeys = append(g.abortedKeys, keys[1:]...)
+		}
+	}
 	log.Printf("%s: committed groups of %v batches, undecided groups of %v", c.name, committedSizes, undecidedSizes)
 	if len(undecidedSizes) == 0 && slices.Max(committedSizes) < minGroupBatchCount {
 		log.Fatal("no group has formed: run the command again")
@@ -321,14 +336,16 @@ func (g *generator) checkCheckpoints() {
 		disk := n.CopyDisk()
 		directory := checkResult(datadir.Open(disk, "/data", "store")).GetNodePath("engine")
 		_, ranges, err := mvcc.OpenEngine(mvcc.Config{
-			FS: disk, Directory: directory, ClusterID: g.Admin.Meta.GetCluster().ClusterId, MemoryLimit: 32 << 20,
-			Logger: g.Logger,
+			ClusterID: g.Admin.Meta.GetCluster().ClusterId,
+			Config:    engine.Config{FS: disk, Directory: directory, MemoryLimit: 32 << 20, Logger: g.Logger},
 		})
 		checkError(err)
 		var actual [][]byte
 		for _, r := range ranges {
 			for _, lock := range r.ListLocks(len(g.LockedKeys), func(*mvcc.Lock) bool { return true }) {
-				actual = append(actual, lock.Key)
+				if !slices.ContainsFunc(g.abortedKeys, func(key []byte) bool { return bytes.Equal(key, lock.Key) }) {
+					actual = append(actual, lock.Key)
+				}
 			}
 		}
 		slices.SortFunc(actual, bytes.Compare)

@@ -1,5 +1,5 @@
 // Command generate writes the fixture of package compatibility to the path in its argument. It compiles only in a
-// checkout of commit a125263, whose code it runs unmodified. It uses real time, because that commit writes another table
+// checkout of commit 469ac2b4, whose code it runs unmodified. It uses real time, because that commit writes another table
 // format in virtual time.
 package main
 
@@ -23,8 +23,10 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
-	"github.com/perkv/perkv/internal/simnet"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/objectstore"
+	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/version"
 )
 
 // The types of manifest.json. See ../../fixture_test.go.
@@ -32,6 +34,7 @@ type (
 	manifest struct {
 		NodeIDs          map[string]uint32
 		RemovedNodeIDs   []uint32
+		ClusterVersion   uint32
 		BackupTS, HoldTS client.Timestamp
 		Commits          []commit
 		Outcomes         []outcome
@@ -57,6 +60,7 @@ type generator struct {
 	manifest
 	database      *client.Client
 	interceptor   interceptor
+	abortedKeys   [][]byte // They may be locked, and are not in LockedKeys.
 	livePrimaries sync.Map // The primary key of each undecided start timestamp.
 }
 
@@ -80,6 +84,7 @@ func main() {
 	network.SetDefaultLink(simnet.Link{Latency: 2 * time.Millisecond})
 	g := &generator{Cluster: checkResult(testcluster.Start(testcluster.Config{Network: network}))}
 	g.database = checkResult(g.NewClient(ctx, "client"))
+	g.ClusterVersion = uint32(version.Latest)
 	g.NodeIDs = map[string]uint32{}
 	for _, n := range g.ListNodes() {
 		g.NodeIDs[n.Name] = checkResult(g.GetNodeID(ctx, n))
@@ -108,7 +113,8 @@ func main() {
 	g.writeVersions("log")
 	g.createOrphanedLocks("log")
 	time.Sleep(3 * time.Second) // The leaders report their locks.
-	if lockCount := checkResult(g.GetStatus(ctx)).LockCount; lockCount != uint64(len(g.LockedKeys)) {
+	lockCount := int(checkResult(g.GetStatus(ctx)).LockCount)
+	if lockCount < len(g.LockedKeys) || lockCount > len(g.LockedKeys)+len(g.abortedKeys) {
 		log.Fatalf("lock_count=%d: expected %d: a leader has moved or a reply was late: run the command again", lockCount, len(g.LockedKeys))
 	}
 	g.startUndecidedGroups("log")
@@ -183,15 +189,16 @@ func (g *generator) writeVersions(stage string) {
 	}
 	checkError(g.database.LoadRows(ctx, loaded, client.LoadOptions{}))
 	g.Commits = append(g.Commits, commit{client.Timestamp(checkResult(g.Admin.Meta.GetTimestamp(ctx))), loaded})
-	for version := range 4 {
+	for round := range 4 {
 		var rows []client.KeyValue
-		for index := version; index < len(loaded); index += 3 {
-			text := fmt.Appendf(nil, "version %d of row %d", version, index)
-			value := [][]byte{text, newLongValue(text), nil, {}, text}[(index+version)%5]
+		for index := round; index < len(loaded); index += 3 {
+			text := fmt.Appendf(nil, "version %d of row %d", round, index)
+			value := [][]byte{text, newLongValue(text), nil, {}, text}[(index+round)%5]
 			rows = append(rows, client.KeyValue{Key: loaded[index].Key, Value: value})
 		}
 		g.writeRows(rows...)
 	}
+	g.writeSequencedRows("a/" + stage + "/sequence")
 	transaction := g.beginTransaction(loaded[:1])
 	token := checkResult(transaction.GetCommitToken())
 	_, _, err := g.database.ResolveCommit(ctx, token)
@@ -200,13 +207,25 @@ func (g *generator) writeVersions(stage string) {
 	g.Outcomes = append(g.Outcomes, outcome{stage + "/rolled-back", token, 0})
 }
 
+// writeSequencedRows commits three rows whose keys the store derives from counterKey.
+func (g *generator) writeSequencedRows(counterKey string) {
+	for number := int64(1); number <= 3; number++ {
+		prefix, value := []byte(counterKey+"/"), fmt.Appendf(nil, "entry %d", number)
+		result := checkResult(g.database.ExecuteBatch(ctx, client.InsertSequencedValue([]byte(counterKey), prefix, value)))
+		g.Commits = append(g.Commits, commit{result.CommitTS, []client.KeyValue{
+			{Key: []byte(counterKey), Value: encodeInt64(number)}, {Key: append(prefix, encodeInt64(number)...), Value: value},
+		}})
+	}
+}
+
 func (g *generator) createBackup() vfs.FS {
 	snapshot := checkResult(g.database.OpenSnapshot(ctx))
 	defer snapshot.Close()
 	g.BackupTS = snapshot.GetTimestamp()
-	options := backup.Options{FS: vfs.NewMem(), Directory: "/backup"}
+	disk := vfs.NewMem()
+	options := backup.Options{Store: objectstore.NewDirectory(disk, "/backup")}
 	checkResult(backup.CreateBackup(ctx, &admin.Session{Connection: g.Admin, Client: g.database}, snapshot, options))
-	return options.FS
+	return disk
 }
 
 func (g *generator) writeArchive(outputPath string, backupDisk vfs.FS) {

@@ -73,13 +73,23 @@ func (c *nodeDeclareLostCommand) declareNodesLost(ctx context.Context, session *
 		return err
 	}
 	for _, store := range stores {
-		if err := session.DeclareNodeLost(ctx, store.NodeID); err != nil {
+		switch err := session.DeclareNodeLost(ctx, store.NodeID); {
+		case err == nil:
+			declaredIDs = append(declaredIDs, store.NodeID)
+		case len(declaredIDs) > 0 && hasReturned(ctx, session, store.NodeID):
+			fmt.Fprintf(errorOutput, "Store %d has returned meanwhile, and is not declared lost.\n", store.NodeID)
+		default:
 			return addProgress(err)
 		}
-		declaredIDs = append(declaredIDs, store.NodeID)
 	}
 	return c.printResult(map[string]any{"node_ids": declaredIDs}, status.FindLostMajority(),
 		fmt.Sprintf("Declared the nodes %v lost. The other nodes no longer wait for them.", declaredIDs))
+}
+
+// hasReturned reports whether the store nodeID sends heartbeats, so that the flags no longer select it.
+func hasReturned(ctx context.Context, session *admin.Session, nodeID kv.NodeID) bool {
+	status, err := session.GetStatus(ctx)
+	return err == nil && slices.ContainsFunc(status.Stores, func(store admin.Node) bool { return store.NodeID == nodeID && store.IsLive })
 }
 
 // selectStores returns the down stores that the flags select, or an error that says why there is none.
@@ -90,7 +100,7 @@ func (c *nodeDeclareLostCommand) selectStores(stores []admin.Node) (selected []a
 		if zone != "" {
 			spellings[zone] = store.Zone
 		}
-		isDown := !store.IsLive && store.State != admin.StateUnreachable
+		isDown := !store.IsLive && store.State != admin.StateUnreachable && store.State != admin.StateWaiting
 		if isDown && (c.AllAwaited && store.IsAwaited || !c.AllAwaited && zone != "" && zone == selectedZone) {
 			selected = append(selected, store)
 		}

@@ -114,7 +114,7 @@ func runServer[Server server](
 		return fmt.Errorf("%w: choose another --http-listen", err)
 	}
 	defer httpListener.Close()
-	config.HTTPAddress = getAdvertisedAddress(httpListener.Addr().(*net.TCPAddr), config.AdvertiseAddress)
+	config.HTTPAddress = getAdvertisedAddress(httpAddress, httpListener.Addr().(*net.TCPAddr), config.AdvertiseAddress)
 	registry := nodehttp.NewRegistry()
 	registry.MustRegister(newLogCollector(), newExpiryCollector(config.ServerTLS, flags.CertsDirectory))
 	config.FS, config.Network, config.GetWallTime = registerIOMetrics(registry), transport.TCPNetwork{}, time.Now
@@ -184,12 +184,13 @@ func (f *serverFlags) checkExposure(flagName, address string) error {
 		flagName, address)
 }
 
-// getAdvertisedAddress replaces the wildcard host of a listener with the host of advertiseAddress.
-func getAdvertisedAddress(listenerAddress *net.TCPAddr, advertiseAddress string) string {
-	if !listenerAddress.IP.IsUnspecified() {
-		return listenerAddress.String()
+// getAdvertisedAddress returns the host of configuredAddress as it was written, which a scrape target repeats, with the port of its
+// listener. It replaces a wildcard host with that of advertiseAddress.
+func getAdvertisedAddress(configuredAddress string, listenerAddress *net.TCPAddr, advertiseAddress string) string {
+	host, _, _ := net.SplitHostPort(configuredAddress)
+	if listenerAddress.IP.IsUnspecified() {
+		host, _, _ = net.SplitHostPort(advertiseAddress)
 	}
-	host, _, _ := net.SplitHostPort(advertiseAddress)
 	return net.JoinHostPort(host, fmt.Sprint(listenerAddress.Port))
 }
 

@@ -81,11 +81,16 @@ func printStatus(writer io.Writer, status *admin.Status) {
 		printHolds(writer, status.Holds)
 	}
 	printInactiveSafetyFixes(writer, status.Upgrade)
-	if len(status.Problems) > 0 {
-		fmt.Fprintln(writer, "\nProblems:")
+	printMessages(writer, "Warnings", status.Warnings)
+	printMessages(writer, "Problems", status.Problems)
+}
+
+func printMessages(writer io.Writer, title string, messages []string) {
+	if len(messages) > 0 {
+		fmt.Fprintf(writer, "\n%s:\n", title)
 	}
-	for _, problem := range status.Problems {
-		fmt.Fprintln(writer, "  "+problem)
+	for _, message := range messages {
+		fmt.Fprintln(writer, "  "+message)
 	}
 }
 

@@ -85,12 +85,12 @@ groups:
           description: "If the count does not fall, restart the stores that are down or add stores."
 
       - alert: PerkvZoneLossNotSurvivable
-        expr: max by (job) (perkv_meta_zone_problems) > 0
+        expr: max by (job) (perkv_meta_zone_problems) > 0 or max by (job) (perkv_meta_zone_warnings) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "One zone holds, or may hold, the majority of some ranges or of meta."
-          description: "`perkv status` names it. Give every store a --zone, and spread the stores and the meta members over three zones."
+          description: "`perkv status` names it. Give every node a --zone, and spread the stores and the meta members over three zones."
 
       - alert: PerkvOracleClockOffset
         expr: max by (job) (abs(perkv_meta_oracle_offset_seconds)) > 10

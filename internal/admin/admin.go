@@ -72,7 +72,7 @@ func InitCluster(
 		var unreachableErrs []error
 		for _, endpoint := range endpoints {
 			peer := pool.GetPeer(endpoint, transport.LaneRequest)
-			finalErr = peer.Call(ctx, transport.MethodInit, &pb.InitRequest{Settings: settings}, response, 0)
+			finalErr = peer.Call(ctx, transport.MethodInit, &pb.InitRequest{Settings: settings, Endpoints: endpoints}, response, 0)
 			if kv.HasCode(finalErr, pb.Code_CODE_UNAVAILABLE) {
 				return finalErr
 			} else if !kv.HasCode(finalErr, pb.Code_CODE_NOT_SENT) {

@@ -15,6 +15,7 @@ import (
 const (
 	StateUp          = "up"
 	StateDown        = "down"
+	StateWaiting     = "waiting" // The store runs, but sends no heartbeats: it is starting, cannot register, or is cut off from meta.
 	StateUnreachable = "unreachable"
 	StateDraining    = "draining"
 	StateReplaced    = "replaced"
@@ -51,6 +52,7 @@ type Status struct {
 	HottestRanges             []Range      `json:"hottest_ranges"`
 	HottestKeys               []HotKey     `json:"hottest_keys"`
 	Problems                  []string     `json:"problems"`
+	Warnings                  []string     `json:"warnings"`
 }
 
 // Node is a store or a meta member. The statistics of a meta member are zero.
@@ -139,7 +141,7 @@ func ConvertStatus(response *pb.GetStatusResponse) *Status {
 		HottestKeys: convertSlice(response.HottestKeys, func(key *pb.HotKey) HotKey {
 			return HotKey{Key: EscapeBytes(key.Key), WritesPerSecond: key.WritesPerSecond}
 		}),
-		Problems: append([]string{}, response.Problems...),
+		Problems: append([]string{}, response.Problems...), Warnings: append([]string{}, response.Warnings...),
 	}
 }
 

@@ -50,12 +50,16 @@ type availability struct {
 	uptimeMs uint64
 	isUp     map[kv.NodeID]bool
 	isCutOff map[kv.NodeID]bool // Such a store is down to meta, but still votes.
+	lostIDs  []kv.NodeID        // The stores that show no sign of running, ascending.
 }
 
 func (l *leader) getAvailability(stores []storeView) availability {
-	a := availability{&l.claims, l.clock.readUptimeMs(), map[kv.NodeID]bool{}, map[kv.NodeID]bool{}}
+	a := availability{&l.claims, l.clock.readUptimeMs(), map[kv.NodeID]bool{}, map[kv.NodeID]bool{}, nil}
 	for _, store := range stores {
 		a.isUp[store.NodeID], a.isCutOff[store.NodeID] = store.IsUp, store.isCutOff
+		if !store.isRunning {
+			a.lostIDs = append(a.lostIDs, store.NodeID)
+		}
 	}
 	return a
 }

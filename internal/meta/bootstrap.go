@@ -96,6 +96,7 @@ func (s *Server) answerProbe(
 	response.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
 	response.Member, response.IsDiskStale = s.newRecord(), s.isDiskStale.Load()
 	response.Version, response.CertificateFault = s.describeVersion(), s.config.DescribeCertificateFault()
+	response.LacksJoinAddresses = len(s.config.JoinAddresses) == 0
 	if s.wasInCluster.Load() {
 		response.ClusterId = s.getExpectedClusterID()
 	}
@@ -159,6 +160,9 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 	if err != nil {
 		return err
 	}
+	if err := s.checkEndpoints(ctx, request.Endpoints, founders); err != nil {
+		return err
+	}
 	// The cluster id is a durable random number of the first founder, so a crash while storing it changes nothing.
 	genesis := &pb.Genesis{ClusterId: founders[0].RegistrationToken, Settings: settings, Founders: founders}
 	genesis.ClusterVersion = s.selectInitialVersion(request.MaxClusterVersion, answers)
@@ -177,6 +181,23 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 	}
 	return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "the cluster was created, but elected no leader within %s: %v",
 		electionTimeout, s.CheckHealth())
+}
+
+// checkEndpoints fails if one of endpoints is an empty member that would neither found the cluster of founders nor join it.
+func (s *Server) checkEndpoints(ctx context.Context, endpoints []string, founders []*pb.NodeRecord) error {
+	endpoints = slices.DeleteFunc(slices.Clone(endpoints), func(address string) bool {
+		return slices.ContainsFunc(founders, func(founder *pb.NodeRecord) bool { return founder.Address == address })
+	})
+	for _, answer := range s.probeMembers(ctx, endpoints) {
+		isFounder := func(founder *pb.NodeRecord) bool {
+			return founder.RegistrationToken == answer.Member.GetRegistrationToken()
+		}
+		if answer.GetLacksJoinAddresses() && answer.ClusterId == 0 && !slices.ContainsFunc(founders, isFounder) {
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "meta member %s of --endpoints has no --join, and that of %s omits it, so it "+
+				"would not belong to the cluster: restart every member with --join and the addresses of all", answer.address, s.config.AdvertiseAddress)
+		}
+	}
+	return nil
 }
 
 // waitForFounders repeats listFounders for up to founderTimeout while a probe fails. Probes also fail when this node joins the

@@ -8,6 +8,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -38,6 +39,9 @@ func (l *leader) updateFences(
 
 // declareNodeLost also ends the node's maintenance, which would otherwise resume if the node returned.
 func (l *leader) declareNodeLost(ctx context.Context, request *pb.DeclareNodeLostRequest, _ *pb.Empty) error {
+	if err := l.waitForDownRecord(ctx, request.NodeId); err != nil {
+		return err
+	}
 	err := l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_DeclareNodeLost{DeclareNodeLost: request.NodeId}})
 	current := l.getState()
 	maintenance := current.GetMaintenance(request.NodeId)
@@ -46,6 +50,21 @@ func (l *leader) declareNodeLost(ctx context.Context, request *pb.DeclareNodeLos
 	}
 	ended := &pb.MaintenanceRecord{NodeId: request.NodeId, RequestTs: maintenance.RequestTs}
 	return l.proposeAdministration(ctx, current, &pb.AdministrationChange{Maintenance: ended})
+}
+
+// waitForDownRecord returns once the state lists the store nodeID as down, or the leader has had a recent heartbeat of it. A status lists a
+// store as down one tick before the state does.
+func (l *leader) waitForDownRecord(ctx context.Context, nodeID kv.NodeID) error {
+	for {
+		current := l.getState()
+		if current.CheckStoreID(nodeID) != nil || current.GetNode(nodeID).Phase == pb.NodePhase_NODE_PHASE_REMOVED ||
+			current.FindDownStore(nodeID) != nil || l.stores.getActivity(nodeID).getSilenceMs(l.clock.readUptimeMs()) < downDelayMs {
+			return nil
+		}
+		if err := retry.Sleep(ctx, probeInterval/5); err != nil {
+			return err
+		}
+	}
 }
 
 // listWaitingStores returns the stores that are up and have yet to compare their logs with that of absent. The record of a stalled store

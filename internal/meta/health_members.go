@@ -158,7 +158,7 @@ func (m *member) collectMemberMeasurements(ctx context.Context) (measurements he
 	m.memberHealth.recordClockOffsets(clockOffsets)
 	if l := m.leader.Load(); l != nil {
 		for _, record := range records {
-			l.recordMemberZone(record)
+			l.updateMemberRecord(record)
 		}
 	}
 	reports[m.nodeID] = m.createHealthReport()

@@ -60,6 +60,12 @@ func newMetrics(s *Server) *metrics {
 		})
 	addLeaderGauge("zone_problems", "Reasons why the loss of one zone could stop a cluster that uses zones.",
 		func(l *leader) float64 { return float64(len(listZoneProblems(l.getState()))) })
+	addLeaderGauge("zone_warnings", "Reasons why one zone may hold the majority of meta, in a cluster that uses zones.", func(l *leader) float64 {
+		if current := l.getState(); usesZones(current) {
+			return float64(len(listMemberWarnings(current)))
+		}
+		return 0
+	})
 	addLeaderGauge("oracle_offset_seconds", "How far the oracle's timestamps are ahead of the clocks of most meta members.",
 		func(l *leader) float64 { return l.getOracleOffset().Seconds() })
 	addLeaderGauge("gc_safe_point_seconds", "Unix time of the GC safe point. Before the first, of the cluster's creation.",

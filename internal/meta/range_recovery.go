@@ -65,15 +65,8 @@ func (l *leader) restoreReservedStores(ctx context.Context, heartbeat *pb.StoreH
 	return nil
 }
 
-// formatRecoveryCommand returns the command that plans a recovery from the loss of every store that is not up.
-func formatRecoveryCommand(isUp map[kv.NodeID]bool) string {
-	var nodeIDs []kv.NodeID
-	for nodeID, isUp := range isUp {
-		if !isUp {
-			nodeIDs = append(nodeIDs, nodeID)
-		}
-	}
-	slices.Sort(nodeIDs)
+// formatRecoveryCommand returns the command that plans a recovery from the loss of the stores nodeIDs.
+func formatRecoveryCommand(nodeIDs []kv.NodeID) string {
 	var texts []string
 	for _, nodeID := range nodeIDs {
 		texts = append(texts, strconv.FormatUint(uint64(nodeID), 10))
@@ -94,5 +87,5 @@ func (l *leader) explainRejectedRemoval(cause error, stores []storeView, nodeID 
 	}
 	return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "ranges of store %d have lost a majority of their replicas, which neither a removal "+
 		"nor a new store restores: restart the stores that are down with their data directories; if those are lost for good, run %s",
-		nodeID, formatRecoveryCommand(a.isUp))
+		nodeID, formatRecoveryCommand(a.lostIDs))
 }

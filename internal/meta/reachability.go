@@ -131,11 +131,16 @@ func (t *storeTable) recordSightings(nodeIDs []kv.NodeID, uptimeMs uint64) {
 	}
 }
 
-// isCutOffFromMeta reports whether the store sends no heartbeats although it runs. The peers of a store that has stopped
+// isWaiting reports whether the store sends no heartbeats although it runs. The peers of a store that has stopped
 // report its frames for less than suspectDelayMs.
-func (a storeActivity) isCutOffFromMeta(uptimeMs uint64) bool {
-	return a.getSilenceMs(uptimeMs) >= downDelayMs && !a.isStarting() &&
+func (a storeActivity) isWaiting(uptimeMs uint64) bool {
+	return a.getSilenceMs(uptimeMs) >= downDelayMs &&
 		a.sightingUptimeMs >= a.contactUptimeMs+suspectDelayMs && uptimeMs < a.sightingUptimeMs+downDelayMs
+}
+
+// isCutOffFromMeta is isWaiting for a store that is not known to be starting.
+func (a storeActivity) isCutOffFromMeta(uptimeMs uint64) bool {
+	return a.isWaiting(uptimeMs) && !a.isStarting()
 }
 
 // selectReferencePeers returns the stores that each empty store with a failed connection must monitor. It has no peers

@@ -72,6 +72,7 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	}
 	b.addNodeHealth(l.listVerdicts())
 	b.Problems = append(b.Problems, listZoneProblems(b.current)...)
+	b.Warnings = listMemberWarnings(b.current)
 	b.addOracleOffset(l.getOracleOffset())
 	b.addMaintenance(l.clock.readUptimeMs())
 	b.addSafePoints(l.clock.readUptimeMs(), l.gcRound.findGap(b.current.ReadSafePoint))

@@ -87,10 +87,12 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 		b.Stores = append(b.Stores, status)
 		if status.State == "down" && store.isIsolated() {
 			status.State = "unreachable"
+		} else if status.State == "down" && store.isRunning {
+			status.State = "waiting"
 		}
 		status.Statistics = store.statistics.CloneVT()
+		counts := ranges.GetStoreCounts(store.NodeID)
 		if !store.IsUp || status.Statistics == nil {
-			counts := ranges.GetStoreCounts(store.NodeID)
 			status.Statistics = &pb.StoreStatistics{ReplicaCount: uint32(counts.ReplicaCount)}
 			if store.IsUp && !store.isStarting() {
 				status.Statistics.LeaderCount = uint32(counts.LeaderCount)
@@ -99,7 +101,7 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 		b.LockCount += status.Statistics.LockCount
 		b.HottestKeys, status.Statistics.HotKeys = append(b.HottestKeys, status.Statistics.HotKeys...), nil
 		b.addCertificateProblem("store", store.record, status.Statistics.CertificateFault)
-		b.addStoreProblem(store, stores, blockedMoves[store.NodeID], blockedRepairs[store.NodeID])
+		b.addStoreProblem(store, stores, b.describeRepair(store, counts.ReplicaCount), blockedMoves[store.NodeID], blockedRepairs[store.NodeID])
 	}
 	b.addBrokenLinks(stores)
 	slices.SortFunc(
@@ -116,10 +118,20 @@ func (b statusBuilder) addCertificateProblem(role string, record *pb.NodeRecord,
 	}
 }
 
+// describeRepair says what remains of the repair of store, which has replicaCount replicas.
+func (b statusBuilder) describeRepair(store storeView, replicaCount int) string {
+	switch {
+	case replicaCount == 0 && b.health.IsComplete:
+		return "no range has a replica on it"
+	case store.IsLeaving:
+		return "its replicas are being rebuilt if enough other stores are up"
+	}
+	return fmt.Sprintf("its replicas are rebuilt after %s if enough other stores are up", time.Duration(b.Settings.StoreRepairDelayMs)*time.Millisecond)
+}
+
 // addStoreProblem adds the most important problem of store, if it has one. blockedRepairs anticipates the repair delay.
-func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, blockedMoves, blockedRepairs placement.BlockedMoves) {
+func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, repair string, blockedMoves, blockedRepairs placement.BlockedMoves) {
 	nodeID, address := store.NodeID, store.record.Address
-	repairDelay := time.Duration(b.Settings.StoreRepairDelayMs) * time.Millisecond
 	isDraining := store.record.Phase == pb.NodePhase_NODE_PHASE_DRAINING
 	hasSuccessors := b.current.CheckRemainingStores(nodeID, countUsableStores(stores, nodeID)) == nil
 	// An unreported range may have a replica on any store.
@@ -130,7 +142,7 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, bloc
 	case store.record.IsFenced:
 		if isNeeded {
 			b.addProblem("unavailable ranges include store %d, which a recovery has given up: repeat `perkv recover apply`, or run %s",
-				nodeID, formatRecoveryCommand(b.availability.isUp))
+				nodeID, formatRecoveryCommand(b.availability.lostIDs))
 		}
 	case state.IsRetired(store.record):
 		if isNeeded {
@@ -145,7 +157,7 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, bloc
 			"problem says that no store can register, and keep it running, because it cannot start without meta", nodeID, address)
 	case store.isInCrashLoop() || !store.IsUp && store.isStarting():
 		b.addProblem("store %d at %s is down: it has restarted, but has not recovered or keeps failing: read its log, and "+
-			"keep its data directory; its replicas are rebuilt after %s if enough other stores are up", nodeID, address, repairDelay)
+			"keep its data directory; %s", nodeID, address, repair)
 	case !store.IsUp && isNeeded:
 		b.addProblem("store %d at %s is down, and unavailable ranges need it: restart it with its data directory, "+
 			"unless it runs and its /health names another cause",
@@ -161,16 +173,15 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, bloc
 		b.addProblem("store %d at %s is down: restart it, or add a store, since the others lack the disk space to rebuild "+
 			"its replicas", nodeID, address)
 	case !store.IsUp:
-		b.addProblem("store %d at %s is down: restart it, or run `perkv node remove %[1]d`; its replicas are rebuilt "+
-			"after %[3]s", nodeID, address, repairDelay)
+		b.addProblem("store %d at %s is down: restart it, or run `perkv node remove %[1]d`; %[3]s", nodeID, address, repair)
 	case store.statistics.GetIsDiskFull():
 		b.addProblem("the disk of store %d at %s is full: free space or add a store", nodeID, address)
 	case store.statistics.GetIsDiskSlow():
 		b.addProblem("the disk of store %d at %s is slow, so the store leads no ranges: check or replace the disk",
 			nodeID, address)
 	case store.statistics.GetIsStalled():
-		b.addProblem("store %d at %s is stalled, so it takes no entries: check its disk, and keep the other stores running; "+
-			"its replicas are rebuilt after %s if enough other stores are up", nodeID, address, repairDelay)
+		b.addProblem("store %d at %s is stalled, so it takes no entries: check its disk, and keep the other stores running; %s",
+			nodeID, address, repair)
 	case store.isStarting() || store.statistics.GetIsCatchingUp():
 		b.addProblem("store %d at %s has restarted and is catching up: keep the other stores running", nodeID, address)
 	case store.hasStuckVoter:

@@ -67,12 +67,12 @@ func (b statusBuilder) addUnavailableRanges() {
 	for _, gap := range gaps[:min(len(gaps), maxNamedCount)] {
 		b.addProblem("the keys in %s are unavailable, because no store has reported their ranges: restart the stores "+
 			"that are down or replaced with their data directories; if those are lost for good, run %s", formatSpan(gap.StartKey, gap.EndKey),
-			formatRecoveryCommand(b.availability.isUp))
+			formatRecoveryCommand(b.availability.lostIDs))
 	}
 	lostCount := len(slices.DeleteFunc(slices.Clone(ranges), b.availability.hasMajority))
 	if lostCount > 0 {
 		b.addProblem("%d ranges have lost a majority of their replicas: restart the stores that are down or replaced with "+
-			"their data directories; if those are lost for good, run %s", lostCount, formatRecoveryCommand(b.availability.isUp))
+			"their data directories; if those are lost for good, run %s", lostCount, formatRecoveryCommand(b.availability.lostIDs))
 	}
 	if len(ranges) > lostCount {
 		b.addProblem("%d ranges have no leader that can commit, although most of their stores are up: restart those "+

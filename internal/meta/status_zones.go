@@ -23,7 +23,7 @@ func listZoneProblems(current state.State) (problems []string) {
 			stores = append(stores, placement.Store{NodeID: nodeID, Zone: zone})
 		}
 	}
-	if len(storeZones) < 2 || current.FirstRange == nil {
+	if !usesZones(current) {
 		return nil
 	}
 	replicaCount := int(current.GetSettings().ReplicaCount)
@@ -35,10 +35,7 @@ func listZoneProblems(current state.State) (problems []string) {
 			"cannot hold replica_count=%d replicas with at most %d in each: add stores to another zone, or to the smallest",
 			slices.Sorted(maps.Keys(storeZones)), replicaCount, (replicaCount-1)/2))
 	}
-	memberZones, memberCount := groupByZone(current.ListMembers()), 0
-	for _, nodeIDs := range memberZones {
-		memberCount += len(nodeIDs)
-	}
+	memberZones, memberCount := groupMembersByZone(current)
 	if memberCount == 2 {
 		problems = append(problems, "meta would not survive the loss of a zone, because it needs both of its 2 members: "+
 			"add a member in a third zone")
@@ -50,6 +47,36 @@ func listZoneProblems(current state.State) (problems []string) {
 		}
 	}
 	return problems
+}
+
+// listMemberWarnings describes the layouts of meta that tolerate less than the ranges do. They are no problems, because no step of
+// an operator has to wait for their end.
+func listMemberWarnings(current state.State) (warnings []string) {
+	memberZones, memberCount := groupMembersByZone(current)
+	switch isZoned := usesZones(current); {
+	case current.GetSettings().GetReplicaCount() < 3:
+	case memberCount == 1:
+		warnings = append(warnings, "meta has a single member, whose loss would stop every transaction: add two more, on other machines "+
+			"and in other zones")
+	case memberCount == 2 && !isZoned: // listZoneProblems has the other case.
+		warnings = append(warnings, "meta needs both of its 2 members, so the loss of either would stop every transaction: add a third")
+	case isZoned && len(memberZones[""]) > 0:
+		warnings = append(warnings, fmt.Sprintf("the meta members %v have no zone although the stores do, so one zone may hold a majority "+
+			"of meta: restart them with --zone", memberZones[""]))
+	}
+	return warnings
+}
+
+func usesZones(current state.State) bool {
+	return len(groupByZone(current.ListStores())) >= 2 && current.FirstRange != nil
+}
+
+func groupMembersByZone(current state.State) (nodeIDs map[string][]kv.NodeID, memberCount int) {
+	nodeIDs = groupByZone(current.ListMembers())
+	for _, zoneIDs := range nodeIDs {
+		memberCount += len(zoneIDs)
+	}
+	return nodeIDs, memberCount
 }
 
 // groupByZone returns the ids of the active records, in their order, by the first spelling of their zone.

@@ -225,6 +225,7 @@ type storeView struct {
 	verdict       health.Verdict
 	isolationMs   uint64 // For how long no peer has been able to reach the store. See addReachability.
 	isCutOff      bool   // See isCutOffFromMeta.
+	isRunning     bool   // The store is up, unreachable or waiting, so its disk is not lost.
 	hasStuckVoter bool
 	isLagging     bool
 }
@@ -262,6 +263,7 @@ func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	faultMs := max(silenceMs, v.isolationMs)
 	v.IsUp = faultMs < downDelayMs && !state.IsRetired(v.record)
 	v.isCutOff = v.isCutOffFromMeta(uptimeMs) && !v.IsReplaced
+	v.isRunning = (silenceMs < downDelayMs || v.isWaiting(uptimeMs)) && !v.IsReplaced
 	if v.isInCrashLoop() {
 		faultMs = max(faultMs, uptimeMs-min(uptimeMs, v.shortRunUptimeMs))
 	}

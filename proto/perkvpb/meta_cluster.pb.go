@@ -153,6 +153,7 @@ type InitRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Settings          *ClusterSettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`                                                 // A zero field selects its default.
 	MaxClusterVersion uint32                 `protobuf:"varint,100,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"` // 0 selects the latest version that every founder supports.
+	Endpoints         []string               `protobuf:"bytes,280,rep,name=endpoints,proto3" json:"endpoints,omitempty"`                                             // The members that the operator has named.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -199,6 +200,13 @@ func (x *InitRequest) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *InitRequest) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
 }
 
 type GetNodesRequest struct {
@@ -641,10 +649,11 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x121\n" +
 	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineage\x12 \n" +
 	"\vstore_count\x18\x8e\x02 \x01(\rR\n" +
-	"storeCount\"y\n" +
+	"storeCount\"\x98\x01\n" +
 	"\vInitRequest\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12.\n" +
-	"\x13max_cluster_version\x18d \x01(\rR\x11maxClusterVersion\"[\n" +
+	"\x13max_cluster_version\x18d \x01(\rR\x11maxClusterVersion\x12\x1d\n" +
+	"\tendpoints\x18\x98\x02 \x03(\tR\tendpoints\"[\n" +
 	"\x0fGetNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12-\n" +
 	"\x13is_for_new_replicas\x18\x02 \x01(\bR\x10isForNewReplicas\"D\n" +

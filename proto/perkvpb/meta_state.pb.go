@@ -2120,6 +2120,7 @@ type ProbeMemberResponse struct {
 	CertificateFault     string                 `protobuf:"bytes,270,opt,name=certificate_fault,json=certificateFault,proto3" json:"certificate_fault,omitempty"`      // Why the receiver has rejected its current certificate files.
 	HealthReport         *HealthReport          `protobuf:"bytes,280,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	WallTimeMs           int64                  `protobuf:"varint,281,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`                         // The Unix time on the receiver's clock.
+	LacksJoinAddresses   bool                   `protobuf:"varint,282,opt,name=lacks_join_addresses,json=lacksJoinAddresses,proto3" json:"lacks_join_addresses,omitempty"` // The receiver was started without --join, so it finds no cluster by itself.
 	LoggedState          *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                          // The membership, nodes and positions at the end of the receiver's log.
 	FormerNodeIds        []uint32               `protobuf:"varint,38,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"`          // Ids that the receiver has retired. They never vote again.
 	Wait                 string                 `protobuf:"bytes,39,opt,name=wait,proto3" json:"wait,omitempty"`                                                           // Names the absent member that this one waits for after its restart, if any.
@@ -2261,6 +2262,13 @@ func (x *ProbeMemberResponse) GetWallTimeMs() int64 {
 		return x.WallTimeMs
 	}
 	return 0
+}
+
+func (x *ProbeMemberResponse) GetLacksJoinAddresses() bool {
+	if x != nil {
+		return x.LacksJoinAddresses
+	}
+	return false
 }
 
 func (x *ProbeMemberResponse) GetLoggedState() *MetaState {
@@ -2680,7 +2688,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vleader_term\x18x \x01(\x04R\n" +
 	"leaderTerm\x12\x19\n" +
 	"\aaddress\x18\xfa\x01 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tvoter_ids\x18\xfb\x01 \x03(\x04R\bvoterIds\"\x86\t\n" +
+	"\tvoter_ids\x18\xfb\x01 \x03(\x04R\bvoterIds\"\xb9\t\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -2700,7 +2708,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x11certificate_fault\x18\x8e\x02 \x01(\tR\x10certificateFault\x12A\n" +
 	"\rhealth_report\x18\x98\x02 \x01(\v2\x1b.perkv.cluster.HealthReportR\fhealthReport\x12!\n" +
 	"\fwall_time_ms\x18\x99\x02 \x01(\x03R\n" +
-	"wallTimeMs\x12;\n" +
+	"wallTimeMs\x121\n" +
+	"\x14lacks_join_addresses\x18\x9a\x02 \x01(\bR\x12lacksJoinAddresses\x12;\n" +
 	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\x12&\n" +
 	"\x0fformer_node_ids\x18& \x03(\rR\rformerNodeIds\x12\x12\n" +
 	"\x04wait\x18' \x01(\tR\x04wait\x12\"\n" +

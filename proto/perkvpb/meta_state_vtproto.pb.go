@@ -858,6 +858,7 @@ func (m *ProbeMemberResponse) CloneVT() *ProbeMemberResponse {
 	r.CertificateFault = m.CertificateFault
 	r.HealthReport = m.HealthReport.CloneVT()
 	r.WallTimeMs = m.WallTimeMs
+	r.LacksJoinAddresses = m.LacksJoinAddresses
 	r.LoggedState = m.LoggedState.CloneVT()
 	r.Wait = m.Wait
 	r.IsDiskStale = m.IsDiskStale
@@ -2608,6 +2609,9 @@ func (this *ProbeMemberResponse) EqualVT(that *ProbeMemberResponse) bool {
 		return false
 	}
 	if this.WallTimeMs != that.WallTimeMs {
+		return false
+	}
+	if this.LacksJoinAddresses != that.LacksJoinAddresses {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4875,6 +4879,18 @@ func (m *ProbeMemberResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksJoinAddresses {
+		i--
+		if m.LacksJoinAddresses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.WallTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeMs))
 		i--
@@ -6338,6 +6354,9 @@ func (m *ProbeMemberResponse) SizeVT() (n int) {
 	}
 	if m.WallTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallTimeMs))
+	}
+	if m.LacksJoinAddresses {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12199,6 +12218,26 @@ func (m *ProbeMemberResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksJoinAddresses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksJoinAddresses = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18469,6 +18508,26 @@ func (m *ProbeMemberResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksJoinAddresses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksJoinAddresses = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,7 +29,7 @@ type NodeStatus struct {
 	Address          string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	HttpAddress      string                 `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Zone             string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	State            string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`                                                    // "up", "down", "unreachable", "draining" or "replaced".
+	State            string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`                                                    // "up", "down", "waiting", "unreachable", "draining" or "replaced".
 	Statistics       *StoreStatistics       `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`                                          // Stores only.
 	MaintenanceTtlMs uint64                 `protobuf:"varint,110,opt,name=maintenance_ttl_ms,json=maintenanceTtlMs,proto3" json:"maintenance_ttl_ms,omitempty"` // The remaining time of its maintenance, or 0.
 	IsLive           bool                   `protobuf:"varint,60,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`                                  // The node runs and is reachable. The state of a draining node does not tell.
@@ -276,7 +276,8 @@ type GetStatusResponse struct {
 	Incidents                 []*Incident            `protobuf:"bytes,140,rep,name=incidents,proto3" json:"incidents,omitempty"` // Each one that is not acknowledged is also in problems.
 	HottestRanges             []*RangeStatus         `protobuf:"bytes,13,rep,name=hottest_ranges,json=hottestRanges,proto3" json:"hottest_ranges,omitempty"`
 	HottestKeys               []*HotKey              `protobuf:"bytes,14,rep,name=hottest_keys,json=hottestKeys,proto3" json:"hottest_keys,omitempty"`
-	Problems                  []string               `protobuf:"bytes,15,rep,name=problems,proto3" json:"problems,omitempty"` // Each names a fault and its remedy.
+	Problems                  []string               `protobuf:"bytes,15,rep,name=problems,proto3" json:"problems,omitempty"`  // Each names a fault and its remedy.
+	Warnings                  []string               `protobuf:"bytes,280,rep,name=warnings,proto3" json:"warnings,omitempty"` // Each names a layout that may be intended, but that one fault can stop.
 	Settings                  *ClusterSettings       `protobuf:"bytes,16,opt,name=settings,proto3" json:"settings,omitempty"`
 	CreationTs                uint64                 `protobuf:"varint,17,opt,name=creation_ts,json=creationTs,proto3" json:"creation_ts,omitempty"`             // 0 if unknown.
 	ClusterVersion            *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Absent if the leader runs a release without negotiation.
@@ -455,6 +456,13 @@ func (x *GetStatusResponse) GetHottestKeys() []*HotKey {
 func (x *GetStatusResponse) GetProblems() []string {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -644,7 +652,7 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
 	"\fis_available\x18< \x01(\bR\visAvailable\x128\n" +
 	"\vterm_starts\x18\x82\x02 \x03(\v2\x16.perkv.cluster.EntryIdR\n" +
-	"termStarts\"\xa1\v\n" +
+	"termStarts\"\xbe\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -669,7 +677,8 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\tincidents\x18\x8c\x01 \x03(\v2\x17.perkv.cluster.IncidentR\tincidents\x12A\n" +
 	"\x0ehottest_ranges\x18\r \x03(\v2\x1a.perkv.cluster.RangeStatusR\rhottestRanges\x128\n" +
 	"\fhottest_keys\x18\x0e \x03(\v2\x15.perkv.cluster.HotKeyR\vhottestKeys\x12\x1a\n" +
-	"\bproblems\x18\x0f \x03(\tR\bproblems\x12:\n" +
+	"\bproblems\x18\x0f \x03(\tR\bproblems\x12\x1b\n" +
+	"\bwarnings\x18\x98\x02 \x03(\tR\bwarnings\x12:\n" +
 	"\bsettings\x18\x10 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12\x1f\n" +
 	"\vcreation_ts\x18\x11 \x01(\x04R\n" +
 	"creationTs\x12F\n" +

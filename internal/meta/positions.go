@@ -183,6 +183,11 @@ func (m *member) isConfirmedByWitnesses() bool {
 	return m.getNewestState().HasIntactWitnesses(m.isConfirmedByStore, m.isConfirmedByRegisteredStore)
 }
 
+// canWitnessesReplaceVoter is isConfirmedByWitnesses for a start at which a voter that may have the only valid log is absent.
+func (m *member) canWitnessesReplaceVoter() bool {
+	return m.isConfirmedByWitnesses() && !m.getNewestState().HasRestartedZoneQuorum(m.isConfirmedByRegisteredStore)
+}
+
 func (m *member) isConfirmedByRegisteredStore(nodeID kv.NodeID) bool {
 	_, isRegistered := m.diskCheck.registeredStoreIDs.Load(nodeID)
 	return isRegistered
@@ -191,7 +196,7 @@ func (m *member) isConfirmedByRegisteredStore(nodeID kv.NodeID) bool {
 // isPeerDispensable implements multiraft.Config.IsPeerDispensable.
 func (m *member) isPeerDispensable(nodeID kv.NodeID) bool {
 	m.askStores()
-	return m.hasEnoughWitnesses() && m.isStartWitnessed() || m.canSkipVoter(nodeID)
+	return m.hasEnoughWitnesses() && m.canWitnessesReplaceVoter() && m.isStartWitnessed() || m.canSkipVoter(nodeID)
 }
 
 // receivePositionReport takes the answer of a store that askStores may not reach, because its address has changed.
@@ -209,7 +214,7 @@ func (s *Server) receivePositionReport(_ context.Context, request *pb.MetaPositi
 // calls those that answered before their registration. An answer may stop the member.
 func (m *member) askStores() {
 	newest, hasAnswered := m.getNewestState(), m.isConfirmedByRegisteredStore
-	if m.isConfirmedByWitnesses() {
+	if m.canWitnessesReplaceVoter() {
 		hasAnswered = m.isConfirmedByStore
 	}
 	for _, nodeID := range append(listStartedStores(newest), newest.ListWitnesses()...) {

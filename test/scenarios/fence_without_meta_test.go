@@ -11,11 +11,14 @@ import (
 )
 
 // readAfterPauseWithoutMeta pauses one follower, stops meta's majority, and kills the other follower. It returns the error of a read of an
-// open snapshot. isResumedEarly ends the pause before meta fails.
-func readAfterPauseWithoutMeta(t *testing.T, isResumedEarly bool) (readErr error) {
+// open snapshot. isResumedEarly ends the pause before meta fails. isLeaderKilled kills the range's leader instead of that follower.
+func readAfterPauseWithoutMeta(t *testing.T, isResumedEarly, isLeaderKilled bool) (readErr error) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
-		_, paused, killed := findReplicaStores(s)
+		leader, paused, killed := findReplicaStores(s)
+		if isLeaderKilled {
+			killed = leader
+		}
 		snapshot, err := s.Client.OpenSnapshot(s.Context)
 		s.Require(err)
 		defer snapshot.Close()
@@ -46,8 +49,18 @@ func readAfterPauseWithoutMeta(t *testing.T, isResumedEarly bool) (readErr error
 func TestOpenSnapshotReadsWithoutMetaAfterAPausedStoreHasResumed(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	if err := readAfterPauseWithoutMeta(t, true); err != nil {
+	for _, isResumedEarly := range []bool{true, false} {
+		if err := readAfterPauseWithoutMeta(t, isResumedEarly, false); err != nil {
+			t.Errorf("is_resumed_early=%t: %v", isResumedEarly, err)
+		}
+	}
+}
+
+func TestRangeElectsALeaderWithoutMetaAfterAPausedStoreHasResumed(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	if err := readAfterPauseWithoutMeta(t, true, true); err != nil {
 		t.Fatalf("the pause ended before meta failed: %v", err)
 	}
-	knownbug.ExpectFailure(t, "a fence is not lifted without meta", func() error { return readAfterPauseWithoutMeta(t, false) })
+	knownbug.ExpectFailure(t, "no vote passes a fence without meta", func() error { return readAfterPauseWithoutMeta(t, false, true) })
 }

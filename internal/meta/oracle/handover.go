@@ -8,13 +8,17 @@ import (
 
 // PauseRequests queues the requests of a new term until ResumeRequests, and returns the delay after which the wall clock or the
 // predecessor's clock reaches the stored bound. predecessorTime is a lower bound on the latter, or the zero time. A lead above
-// maxClockLead results from a wrong clock or from Advance: the delay is then 0.
+// maxClockLead, or above maxInitialLead without predecessorTime, results from a wrong clock or from Advance: the delay is then 0.
 func (o *Oracle) PauseRequests(predecessorTime time.Time) time.Duration {
 	wallTime := o.getWallTime()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	delay := min(kv.GetTime(o.lastTS).Sub(wallTime), kv.GetTime(o.lastTS).Sub(predecessorTime))
-	if o.isPaused = delay > 0 && o.lastTS <= kv.NewTimestamp(wallTime)+maxClockLead; !o.isPaused {
+	maxLead := kv.Timestamp(maxClockLead)
+	if predecessorTime.IsZero() {
+		maxLead = maxInitialLead
+	}
+	if o.isPaused = delay > 0 && o.lastTS <= kv.NewTimestamp(wallTime)+maxLead; !o.isPaused {
 		return 0
 	}
 	return delay

@@ -27,8 +27,10 @@ const (
 	// last two writes, up to maxClockLead: one stall must not lengthen the wait of a new leader. A new bound is requested
 	// when renewalStep of the lead is used.
 	minClockLead = 600 << kv.LogicalBits
-	maxClockLead = 3000 << kv.LogicalBits
+	maxClockLead = 30_000 << kv.LogicalBits // It exceeds the longest write that succeeds, which takes two rounds of the witnesses.
 	renewalStep  = 190 << kv.LogicalBits
+	// maxInitialLead replaces maxClockLead where no measurement shows that writes are slow.
+	maxInitialLead = 3000 << kv.LogicalBits
 	// counterLead is the distance of a new bound from the last timestamp while the wall clock is behind: 2.6 s at 10
 	// million timestamps/s. It is small because every failover skips that many timestamps.
 	counterLead    = 100 << kv.LogicalBits
@@ -64,7 +66,7 @@ type Oracle struct {
 	bound           kv.Timestamp
 	isRaisingBound  bool
 	clockLead       kv.Timestamp
-	lastLatency     kv.Timestamp // Of the last write, or maxClockLead before the first.
+	lastLatency     kv.Timestamp // Of the last write. Before the first, it limits the lead to maxInitialLead.
 	isPaused        bool
 	stopError       error // Not nil while stopCount is positive.
 	stopCount       int
@@ -80,7 +82,7 @@ type Oracle struct {
 func New(group Group, storedBound kv.Timestamp, getWallTime func() time.Time) *Oracle {
 	return &Oracle{
 		group: group, getWallTime: getWallTime, lastTS: storedBound, bound: storedBound, clockLead: minClockLead,
-		lastLatency: maxClockLead,
+		lastLatency: (maxInitialLead - minClockLead) / 2,
 	}
 }
 

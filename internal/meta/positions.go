@@ -3,6 +3,8 @@ package meta
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -206,6 +208,9 @@ func (s *Server) receivePositionReport(_ context.Context, request *pb.MetaPositi
 			return err
 		}
 		m.exchangeStartPositions(request, reply)
+		for _, nodeID := range m.listUnansweredWitnesses() {
+			reply.UnansweredAddresses = append(reply.UnansweredAddresses, m.getNewestState().GetNode(nodeID).GetAddress())
+		}
 	}
 	return nil
 }
@@ -227,7 +232,8 @@ func (m *member) askStores() {
 		m.host.StartGoroutine(func() {
 			defer m.diskCheck.askedStoreIDs.Delete(nodeID)
 			if m.exchangePositions(m.ctx, newest.GetNode(nodeID), nil) != nil { // The next askStores repeats the call.
-				proxyIDs := slices.DeleteFunc(newest.ListWitnesses(), func(id kv.NodeID) bool { return !m.isConfirmedByRegisteredStore(id) })
+				proxyIDs := slices.DeleteFunc(newest.ListWitnesses(), func(id kv.NodeID) bool { return !m.isConfirmedByStore(id) })
+				rand.Shuffle(len(proxyIDs), reflect.Swapper(proxyIDs)) // Only one of them may reach the store.
 				m.offerProxies(nodeID, proxyIDs[:min(len(proxyIDs), newest.GetRangeQuorum())])
 			}
 		})

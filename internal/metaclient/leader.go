@@ -128,7 +128,7 @@ func (c *Client) runRefreshLoop() {
 }
 
 // refreshMembers asks the leader of the last member list for a new one. If that member no longer leads, it asks the
-// leaders that the known members name. Only a leader's own list is accepted, because a follower's may be outdated.
+// leaders that the known members and some stores name. Only a leader's own list is accepted, because a follower's may be outdated.
 func (c *Client) refreshMembers() {
 	if address := c.GetCluster().LeaderAddress; address != "" {
 		cluster := &pb.GetClusterResponse{}
@@ -139,15 +139,19 @@ func (c *Client) refreshMembers() {
 		}
 	}
 	for _, address := range c.listAddresses() {
-		c.requestCluster(c.newMember(address), func(answer *pb.GetClusterResponse) {
-			if answer.LeaderAddress == "" {
-				return
-			}
-			c.requestCluster(c.newMember(answer.LeaderAddress), func(cluster *pb.GetClusterResponse) {
-				if cluster.LeaderAddress == answer.LeaderAddress {
-					c.storeCluster(cluster)
-				}
-			})
-		})
+		c.requestCluster(c.newMember(address), func(answer *pb.GetClusterResponse) { c.adoptMembersOfLeader(answer.LeaderAddress) })
 	}
+	c.requestLeaderHints()
+}
+
+// adoptMembersOfLeader stores the member list of the node at address, which may be "", if that node leads this cluster.
+func (c *Client) adoptMembersOfLeader(address string) {
+	if address == "" {
+		return
+	}
+	c.requestCluster(c.newMember(address), func(cluster *pb.GetClusterResponse) {
+		if cluster.LeaderAddress == address {
+			c.storeCluster(cluster)
+		}
+	})
 }

@@ -99,7 +99,13 @@ func (m *metaPositions) startReports(
 			for saved := loaded; nodeID != 0 && retry.Sleep(ctx, interval) == nil; {
 				peer, reply := pool.GetPeer(address, transport.LaneRequest), new(pb.LogPositions)
 				request := &pb.MetaPositionsRequest{NodeId: nodeID, Positions: saved}
-				if peer.Call(ctx, transport.MethodReportMetaPositions, request, reply, callTimeout) != nil || len(reply.Positions) == 0 {
+				if peer.Call(ctx, transport.MethodReportMetaPositions, request, reply, callTimeout) != nil {
+					continue
+				}
+				for _, witnessAddress := range reply.UnansweredAddresses {
+					pool.GetPeer(witnessAddress, transport.LaneRaft) // The listener forwards calls only to such peers.
+				}
+				if len(reply.Positions) == 0 {
 					continue
 				}
 				m.mergePositions(reply.Positions, nil)

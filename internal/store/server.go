@@ -161,11 +161,13 @@ func (s *Server) runNode(ctx context.Context) error {
 	transport.Handle(s.listener, transport.MethodGetMetaPositions,
 		transport.Handler[pb.MetaPositionsRequest, pb.LogPositions]{Serve: positions.servePositions})
 	transport.HandleFunc(s.listener, transport.MethodProbeStore, s.answerProbe)
+	s.listener.EnableForwarding(pool)
 	meta, err := s.connectToMeta(ctx, pool, epochs)
 	if err != nil {
 		return err
 	}
 	defer meta.Close()
+	meta.ServeLeaderHints(s.listener)
 	meta.SetCallerCount(int(meta.GetCluster().StoreCount))
 	epochs.setMetaClient(meta)
 	stopReports := positions.startReports(ctx, pool, meta, s.config.JoinAddresses)

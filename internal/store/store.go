@@ -96,7 +96,6 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	if err := s.recoverReplicas(ctx, recorded); err != nil {
 		return err
 	}
-	s.listener.EnableForwarding(s.pool)
 	s.startAdmission()
 	s.startTransactions()
 	s.startStorage()

@@ -101,6 +101,15 @@ func (p *Pool) GetPeer(address string, lane Lane) *Peer {
 	return peers[key]
 }
 
+// ListAddresses returns each address that GetPeer has been called with, in ascending order.
+func (p *Pool) ListAddresses() (addresses []string) {
+	for key := range *p.peers.Load() {
+		addresses = append(addresses, key.address)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
 func (p *Pool) listPeers() []*Peer {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -986,8 +986,10 @@ type LogPositions struct {
 	IsRegistered   bool                   `protobuf:"varint,3,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`      // Only in a reply. A meta leader has acknowledged the registration of the store's current process.
 	WitnessedEntry *EntryId               `protobuf:"bytes,4,opt,name=witnessed_entry,json=witnessedEntry,proto3" json:"witnessed_entry,omitempty"` // The last entry for which a meta leader has had positions saved.
 	MetaSummary    []byte                 `protobuf:"bytes,245,opt,name=meta_summary,json=metaSummary,proto3" json:"meta_summary,omitempty"`        // The MetaSummary of witnessed_entry, once the cluster is finalized.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a member's reply to a starting store, which forwards calls to these witnesses. They have not responded to that member.
+	UnansweredAddresses []string `protobuf:"bytes,247,rep,name=unanswered_addresses,json=unansweredAddresses,proto3" json:"unanswered_addresses,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LogPositions) Reset() {
@@ -1051,6 +1053,13 @@ func (x *LogPositions) GetWitnessedEntry() *EntryId {
 func (x *LogPositions) GetMetaSummary() []byte {
 	if x != nil {
 		return x.MetaSummary
+	}
+	return nil
+}
+
+func (x *LogPositions) GetUnansweredAddresses() []string {
+	if x != nil {
+		return x.UnansweredAddresses
 	}
 	return nil
 }
@@ -1732,13 +1741,14 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	" \x01(\bR\visQueueFull\x12 \n" +
 	"\vprimary_key\x18\xc8\x01 \x01(\fR\n" +
 	"primaryKey\x12)\n" +
-	"\x10is_caller_fenced\x18\xf5\x01 \x01(\bR\x0eisCallerFenced\"\xec\x01\n" +
+	"\x10is_caller_fenced\x18\xf5\x01 \x01(\bR\x0eisCallerFenced\"\xa0\x02\n" +
 	"\fLogPositions\x128\n" +
 	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x12\x18\n" +
 	"\apadding\x18\x02 \x01(\fR\apadding\x12#\n" +
 	"\ris_registered\x18\x03 \x01(\bR\fisRegistered\x12?\n" +
 	"\x0fwitnessed_entry\x18\x04 \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\x12\"\n" +
-	"\fmeta_summary\x18\xf5\x01 \x01(\fR\vmetaSummary\"\xee\x01\n" +
+	"\fmeta_summary\x18\xf5\x01 \x01(\fR\vmetaSummary\x122\n" +
+	"\x14unanswered_addresses\x18\xf7\x01 \x03(\tR\x13unansweredAddresses\"\xee\x01\n" +
 	"\x14MetaPositionsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x12?\n" +

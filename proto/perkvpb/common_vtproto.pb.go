@@ -327,6 +327,11 @@ func (m *LogPositions) CloneVT() *LogPositions {
 		copy(tmpBytes, rhs)
 		r.MetaSummary = tmpBytes
 	}
+	if rhs := m.UnansweredAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnansweredAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -956,6 +961,15 @@ func (this *LogPositions) EqualVT(that *LogPositions) bool {
 	}
 	if string(this.MetaSummary) != string(that.MetaSummary) {
 		return false
+	}
+	if len(this.UnansweredAddresses) != len(that.UnansweredAddresses) {
+		return false
+	}
+	for i, vx := range this.UnansweredAddresses {
+		vy := that.UnansweredAddresses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2024,6 +2038,17 @@ func (m *LogPositions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnansweredAddresses) > 0 {
+		for iNdEx := len(m.UnansweredAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnansweredAddresses[iNdEx])
+			copy(dAtA[i:], m.UnansweredAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnansweredAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0xf
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if len(m.MetaSummary) > 0 {
 		i -= len(m.MetaSummary)
 		copy(dAtA[i:], m.MetaSummary)
@@ -2907,6 +2932,12 @@ func (m *LogPositions) SizeVT() (n int) {
 	l = len(m.MetaSummary)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnansweredAddresses) > 0 {
+		for _, s := range m.UnansweredAddresses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5231,6 +5262,38 @@ func (m *LogPositions) UnmarshalVT(dAtA []byte) error {
 			if m.MetaSummary == nil {
 				m.MetaSummary = []byte{}
 			}
+			iNdEx = postIndex
+		case 247:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnansweredAddresses = append(m.UnansweredAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8591,6 +8654,42 @@ func (m *LogPositions) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MetaSummary = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 247:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnansweredAddresses = append(m.UnansweredAddresses, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -27,5 +27,16 @@ No rule allows both and survives the rollback of one machine:
 
 `status` names the command that ends the wait. `TestMachineOutageThatOverlapsTheLossOfAnotherStopsNoTimestamps` is the expected failure, and checks that remedy.
 
+**Attempts on both open cases.** Each rule was built, and run against the tests of both sides.
+
+| Rule | Fixes | Breaks |
+| --- | --- | --- |
+| The witnesses never shrink below the replica count | The overlapping machine outages | A restart beside a lost machine waits (`TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores`). |
+| They always leave a silent store | The power loss beside a down store | The bug of this entry returns (`TestStoreOutageThatOverlapsTheLossOfAMachineStopsNoTimestamps`). |
+| They never shrink, and a plain read quorum of restarted stores replaces an absent member | Both | An acknowledged hold is lost beside one old machine (`TestOldMachineDoesNotReplaceAMemberAndAStoreThatHadReturned`). |
+
+That last test is the proof for the power loss. Store A is down and machine C fails. A returns, and A and B acknowledge a hold, which this entry's fix requires. After a power loss, B's machine returns on an image from
+A's absence, beside C, while A and its member stay down. B and C then have the disks of the harmless case. Only a choice between two waits remains, or a fault model without old machines.
+
 **Tests.** `TestStoreOutageThatOverlapsTheLossOfAMachineStopsNoTimestamps`, `TestStoreThatReturnsAfterTheLossOfAMachineIsAWitness`,
 `TestStoreReturnsAfterTheStaggeredLossOfAMachine`, `TestStoreThatIsCutOffFromMetaStaysAWitness`.

@@ -1,6 +1,6 @@
 # Earlier figures
 
-These tables stood in the manual at `801dc0e`. Most were measured on earlier builds, and no other entry has their runs. The manual has since replaced or
+These tables stood in the manual at `801dc0e`, or, in the last section, at `6d0c53bb`. Most were measured on earlier builds, and no other entry has their runs. The manual has since replaced or
 shortened them. "The present client" and "the current code" mean the build of that time.
 
 ## The wallet mix at `d0aa8ed`
@@ -379,3 +379,76 @@ After a restart of all nodes on that data, 25,000 transfers/s had no error, and 
 
 The slowest transfers thus wait for the disk, which three stores share, and the slowest reads for the clients' collector. Without either, requests still wait for a CPU at each hop
 ([measurements](aged-latency.md)).
+
+## The manual at `6d0c53bb`
+
+### Within the latency bounds
+
+This section, the next and that on the first version measure commit `85c01950`, built without cgo as the releases are. Each run has a new cluster. Several client processes (`--process-count`) share the rate
+and the callers, and have 2 threads each. [The journal](release-comparison.md) has every run, also those of the versions compared.
+
+```sh
+scripts/bench-wallet.sh bin/perkv --wallet-count 1000000 --warmup 6s --duration 12s --rate 30000 --skew single --concurrency 4096
+```
+
+An open loop on a million wallets, timed from the scheduled arrival. Every run held its rate and had no error. The merchant rows have `--concurrency 8192`.
+
+| Skew, transfers/s, client processes | Transfer p50 / p99 / p99.9, ms | Read p50 / p99 / p99.9, ms | Busiest merchant p99, ms | Server / client CPU, µs |
+| --- | --- | --- | --: | --- |
+| Merchant, 30,000, 8 | 7.1 / 54 / 92† | 2.5 / 19 / 47 | 99 | 453 / 219 |
+| | 5.4 / 13 / 22 | 1.9 / 5.5 / 8.3 | 26 | 497 / 235 |
+| | 6.1 / 26 / 90 | 2.1 / 20 / 104 | 38 | 494 / 236 |
+| One payee, 30,000, 1 | 5.7 / 11 / 17 | 1.1 / 4.0 / 12 | 11 | 348 / 151 |
+| | 6.0 / 12 / 17 | 1.1 / 4.1 / 16 | 12 | 345 / 149 |
+| | 6.8 / 18 / 27 | 1.2 / 4.6 / 21 | 18 | 352 / 154 |
+| One payee, 20,000, 1 | 5.2 / 9.0 / 19 | 1.1 / 3.0 / 10 | 9.0 | 439 / 186 |
+| | 6.0 / 14 / 17† | 1.2 / 4.0 / 10 | 14 | 400 / 170 |
+| | 5.4 / 10 / 14 | 1.1 / 3.0 / 7.3 | 10 | 448 / 187 |
+
+One wallet receives 30,000 transfers/s within the bounds. **With merchant skew and 8 client processes, no run at that rate was within them**; the goal there is 12 and 4 ms.
+Far below saturation most of the CPU time is wake-ups and system calls for small batches. [Aged data](../docs/performance.md#40-million-wallets) lowers the rate.
+
+### At saturation
+
+```sh
+CLUSTER_FLAGS='--store-count 3' scripts/bench-wallet.sh bin/perkv --wallet-count 1000000 --warmup 6s --duration 12s --concurrency 4096
+```
+
+A closed loop, with merchant skew unless stated. No run had an error. The ratio compares the medians with those of the previous release, `a125263`, which ran alternately.
+In all, the release lost more CPU time to the host, which raises the ratios: that of the first row is 1.07 against the release's best run.
+
+| Stores, client processes, wallets | Transfers/s, 3 runs | Transfer p99, ms | Read p99, ms | Server / client CPU, µs | Ratio | Goal |
+| --- | --- | --- | --- | --- | --: | --: |
+| 3, 1, 1 million | 71,837, 79,228, 73,550† | 58 to 69 | 16 to 18 | 249 to 257 / 73 to 76 | 1.18 | 1.3 |
+| 3, 32, 1 million | 58,447, 70,090, 60,485 | 116 to 156 | 26 to 31 | 267 to 289 / 135 to 162 | 1.12 | 1.4 |
+| 24, 8, 4 million | 49,199†, 49,121†, 47,568 | 70 to 74 | 42 | 413 to 430 / 113 to 118 | 1.52 | 2 |
+| 3, 8, 4 million, `--range-count 400` | 70,370, 73,093, 62,640† | 82 to 103 | 24 to 28 | 274 to 294 / 93 to 105 | 1.37 | 1.7 |
+| 3, 1, 1 million, `--api interactive --skew uniform` | 69,474, 66,756, 63,707† | 52 to 60 | 20 to 22 | 240 to 257 / 107 to 118 | 1.13 | 1.2 |
+
+No goal is met.
+
+### Against the first version
+
+Commit `3ff0c32` is the [first that ran the mix](baseline.md), and has only the interactive API. The two versions alternated, with the command above and
+`--warmup 4s --duration 10s`. All are † runs: the host withheld 3 to 19% of the CPU time, so the rates are lower than above.
+
+| Skew | Version, API | Transfers/s, 3 runs | Transfer p99, ms | Errors in a run | Ratio of the medians |
+| --- | --- | --- | --- | --- | --: |
+| Merchant | Current, batch | 40,258, 52,250, 68,041 | 68 to 138 | 0 | 12 |
+| | First, interactive | 4,337, 3,914, 5,978 | 10,800 to 11,700 | 1,892 to 2,566 | |
+| Uniform | Current, batch | 64,562, 63,443, 69,870 | 55 to 82 | 0 | 2.0 |
+| | First, interactive | 26,648, 33,010, 40,306 | 113 to 172 | 0 | |
+
+### Fault tests and audits
+
+None of these runs found a violation, and the cluster recovered after every round. Each had 5 minutes of faults, on 3 or 4 shared vCPUs.
+They are of an earlier version, and the audits precede the fix of a [lost commit](independent-check.md#one-lost-commit) that a shorter run found.
+
+| | Fault test | Fault test | Audit | Audit |
+| --- | --: | --: | --: | --: |
+| Replicas; meta members | 3, changing to 5 and back; 3 | 5; 5 | 3, changing to 5 and back; 3 | 5; 6 |
+| Commits | 62,001 | 58,315 | 23,182 | 30,876 |
+| Kills, pauses and restarts | 59 | 61 | 36 | 33 |
+| Partitions and delays | 27 | 25 | 16 | 15 |
+| Faults with old disks on a minority; with empty or absent disks | 12; 4 | 15; 5 | 7; 4 | 14; 5 |
+| Old disks on all meta members | 3 | 4 | 3 | 3 |

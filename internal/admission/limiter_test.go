@@ -122,18 +122,39 @@ func TestTimedOutWaiterLeavesTheQueue(t *testing.T) {
 }
 
 func TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted(t *testing.T) {
-	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
-		const timeout = 200 * time.Millisecond
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
-		time.AfterFunc(timeout-time.Microsecond, func() {
-			l.FinishCall()
-			l.FinishCall()
+	const timeout = time.Second
+	for _, test := range []struct {
+		limit         int
+		remainingTime time.Duration
+		expectedError error
+	}{
+		{1, time.Microsecond, ErrRejected},
+		{1, time.Millisecond, nil},
+		{512, time.Millisecond, ErrRejected},
+		{512, 100 * time.Millisecond, ErrRejected},
+		{512, 200 * time.Millisecond, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newTestLimiter()
+			defer l.Close()
+			l.isControlling.Store(true) // No controller changes the limit.
+			l.applyState(&controlState{limit: float64(test.limit)})
+			for range test.limit {
+				l.StartCall()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			time.AfterFunc(timeout-test.remainingTime, l.FinishCall)
+			expectedCount := int64(test.limit)
+			if test.expectedError != nil {
+				expectedCount--
+			}
+			if err := l.AdmitCall(ctx); !errors.Is(err, test.expectedError) || l.getInFlightCount() != expectedCount {
+				t.Errorf("limit=%d remaining_time=%v: err=%v in_flight_count=%d: expected %v and %d",
+					test.limit, test.remainingTime, err, l.getInFlightCount(), test.expectedError, expectedCount)
+			}
 		})
-		if err := l.AdmitCall(ctx); !errors.Is(err, ErrRejected) || l.getInFlightCount() != 0 {
-			t.Errorf("err=%v in_flight_count=%d: expected ErrRejected and 0", err, l.getInFlightCount())
-		}
-	})
+	}
 }
 
 func TestQueueGrowsOnlyDuringABurst(t *testing.T) {

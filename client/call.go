@@ -19,6 +19,7 @@ var errRejected = convertError(admission.ErrRejected)
 // callTicket is a call in flight. Its zero value is a call that has finished.
 type callTicket struct {
 	client    *Client
+	ctx       context.Context
 	trace     *event.Trace // Nil unless the call has several stages.
 	start     event.Instant
 	kind      event.Call
@@ -33,7 +34,7 @@ func (c *Client) startCall(ctx context.Context, kind event.Call, isNewWork bool)
 		return callTicket{}, newError(ErrInvalidArgument, "WithPriority has set priority=%d: expected PriorityNormal or PriorityLow", priority)
 	}
 	events := c.connection.Pool.Events
-	ticket := callTicket{client: c, start: events.ReadClock(), kind: kind, isLimited: priority != admission.PriorityLow}
+	ticket := callTicket{client: c, ctx: ctx, start: events.ReadClock(), kind: kind, isLimited: priority != admission.PriorityLow}
 	if !ticket.isLimited {
 		ticket.kind = event.CallBulk
 	}
@@ -82,6 +83,7 @@ func (t callTicket) finishCall(err error) {
 	if t.isLimited {
 		if err != nil && routing.IsTransient(err) { // This includes the end of the context, and an unknown outcome.
 			t.client.limiter.RecordFailure()
+			t.client.limiter.RecordCancellation(t.ctx)
 		}
 		t.client.limiter.FinishCall()
 	}

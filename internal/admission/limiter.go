@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"runtime"
 	"sync"
@@ -45,6 +46,8 @@ var ErrRejected error = kv.NewError(pb.Code_CODE_OVERLOADED,
 //  5. The backlog of a failover starts under a limit, oldest first. In the stores its calls would conflict and overtake each other.
 //  6. While stores reject work, the lower bound of the limit is proportional to the client's successes. The sum over any number of
 //     clients then fits the cluster.
+//  7. While callers cancel a large share of their calls, a standing queue starts the newest first. No deadline shows that its oldest
+//     calls are about to be cancelled, and none of those would finish.
 type Limiter struct {
 	signals Signals
 
@@ -55,6 +58,9 @@ type Limiter struct {
 	maxWaiterCount atomic.Int64
 	throughput     atomic.Int64 // Successes per second, or 0 while the controller does not run.
 	startInterval  atomic.Int64 // Mean nanoseconds between two admissions.
+
+	startsNewestFirst atomic.Bool  // See invariant 7.
+	cancellationCount atomic.Int64 // Since the last sample.
 
 	waiterCount    atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
 	excludedCount  atomic.Int64  // Of the calls in flight. See Exclusion.
@@ -130,6 +136,7 @@ func (l *Limiter) AdmitCall(ctx context.Context) error {
 		l.rejectionDelay.wait(ctx)
 		return ErrRejected
 	case !l.waitInQueue(ctx, &l.newQueue):
+		l.RecordCancellation(ctx)
 		return retry.NewError(ctx, "wait in the client's queue", cmp.Or(l.signals.CheckOracle(), ErrRejected))
 	case !l.hasTimeFor(ctx, latencyMargin*l.getLimitedCount()), // The queue has moved more slowly than predicted.
 		l.maxWaiterCount.Load() == standingWaiterCount && l.waiterCount.Load() > 0 && isDeadlineWithin(ctx, time.Since(startTime)):
@@ -153,6 +160,13 @@ func (l *Limiter) FinishCall() {
 
 // RecordFailure precedes FinishCall if the cluster has not served the call, which then adds nothing to the throughput.
 func (l *Limiter) RecordFailure() { l.failureCount.Add(1) }
+
+// RecordCancellation follows the failure of a call under ctx. It has no effect unless ctx was cancelled.
+func (l *Limiter) RecordCancellation(ctx context.Context) {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		l.cancellationCount.Add(1)
+	}
+}
 
 // RecordRejection records that the overloaded store with storeID has rejected a request. In a large cluster, only the next sample
 // can tell whether enough stores are overloaded for a limit.
@@ -303,9 +317,9 @@ func (l *Limiter) takeGroup() *waiterGroup {
 	if !l.isBelowLimits() {
 		return nil
 	}
-	group, delta := l.retryQueue.removeFirstGroup(), int64(1)
+	group, delta := l.retryQueue.removeGroup(false), int64(1)
 	if group == nil {
-		group, delta = l.newQueue.removeFirstGroup(), admissionUnit+1
+		group, delta = l.newQueue.removeGroup(l.startsNewestFirst.Load()), admissionUnit+1
 	}
 	if group != nil {
 		l.counts.Add(group.waiterCount * delta)

@@ -14,7 +14,7 @@ type waiterGroup struct {
 	element     *list.Element
 }
 
-// waitQueue is a FIFO queue. The Limiter's mutex guards it and its groups.
+// waitQueue holds waiters in the order of arrival. The Limiter's mutex guards it and its groups.
 type waitQueue struct {
 	groups list.List // Of *waiterGroup, none of which is empty.
 }
@@ -37,12 +37,16 @@ func (q *waitQueue) removeWaiter(group *waiterGroup) {
 	}
 }
 
-// removeFirstGroup marks the oldest group as started and returns it, or returns nil.
-func (q *waitQueue) removeFirstGroup() *waiterGroup {
-	if q.groups.Len() == 0 {
+// removeGroup marks the oldest group as started, or the newest if isNewest, and returns it. It returns nil if there is none.
+func (q *waitQueue) removeGroup(isNewest bool) *waiterGroup {
+	element := q.groups.Front()
+	if isNewest {
+		element = q.groups.Back()
+	}
+	if element == nil {
 		return nil
 	}
-	group := q.groups.Remove(q.groups.Front()).(*waiterGroup)
+	group := q.groups.Remove(element).(*waiterGroup)
 	group.isStarted = true
 	return group
 }

@@ -26,6 +26,7 @@ type modelConfig struct {
 	capacity                float64       // Calls per second of all stores. A call has two requests.
 	latency                 time.Duration // Of a request in an idle store.
 	timeout                 time.Duration // Of a call.
+	hasNoDeadlines          bool          // A caller cancels its call after timeout instead.
 }
 
 type modelStore struct {
@@ -171,14 +172,24 @@ func (m *overloadModel) executeCall(ctx context.Context, l *Limiter) bool {
 	return false
 }
 
+func (m *overloadModel) newCallContext() (context.Context, context.CancelFunc) {
+	if !m.hasNoDeadlines {
+		return context.WithTimeout(m.ctx, m.timeout)
+	}
+	ctx, cancel := context.WithCancel(m.ctx)
+	time.AfterFunc(m.timeout, cancel)
+	return ctx, cancel
+}
+
 func (m *overloadModel) runCall(l *Limiter) {
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(m.ctx, m.timeout)
+	ctx, cancel := m.newCallContext()
 	defer cancel()
 	isCommitted := false
 	if l.AdmitCall(ctx) == nil {
 		if isCommitted = m.executeCall(ctx, l); !isCommitted {
 			l.RecordFailure()
+			l.RecordCancellation(ctx)
 		}
 		l.FinishCall()
 	}

@@ -22,7 +22,8 @@ const (
 	maxProbeInterval = 400 * time.Millisecond
 )
 
-// RetryScope is the store, range or key that has failed a request. One of those is set.
+// RetryScope is the store, range or key that has failed a request. Key alone names a contended key. With RangeID, it names a key
+// whose calls fail for another reason while that range has a leader.
 type RetryScope struct {
 	StoreID kv.NodeID
 	RangeID kv.RangeID
@@ -34,7 +35,8 @@ type RetryScope struct {
 func (s RetryScope) isOverloadScope() bool { return s.RangeID == 0 }
 
 // retryBudgetTable holds a token bucket for each scope with failing calls. Each retry takes a token, and only successful retries add
-// tokens, so the retries of any number of clients are proportional to their successes, apart from the probes. The zero value is ready,
+// tokens, so the retries of any number of clients are proportional to their successes, apart from the probes. Only a failure consumes
+// a token: a call that ends or waits elsewhere gives it back, or an idle scope's budget could stay empty. The zero value is ready,
 // and it is safe for concurrent use.
 type retryBudgetTable struct {
 	overloadWaiterCount atomic.Int64 // Of all budgets with isOverloadScope.
@@ -119,16 +121,28 @@ func (a *retryAccount) waitForToken(ctx context.Context, maxWaiterCount int, onW
 	return true
 }
 
-// returnToken follows waitForToken if the call sends nothing.
-func (a *retryAccount) returnToken() {
+// returnToken reports whether the call had a token, which it has not used. The call keeps its budget.
+func (a *retryAccount) returnToken() (hadToken bool) {
+	if !a.isPending {
+		return false
+	}
 	a.table.mutex.Lock()
 	defer a.table.mutex.Unlock()
-	if a.isPending {
-		a.budget.pendingCount--
-		a.budget.tokenCount++
+	a.budget.pendingCount--
+	a.budget.tokenCount, a.isPending = min(a.budget.tokenCount+1, maxTokenCount), false
+	a.table.grantRetries(a.budget)
+	return true
+}
+
+// passToken follows an attempt that the end of its context has cut short. The token goes to the newest waiter, because the oldest ones
+// are about to end too if callers cancel after a fixed time, and no deadline shows that.
+func (a *retryAccount) passToken() {
+	a.table.mutex.Lock()
+	defer a.table.mutex.Unlock()
+	if newest := a.budget.waiters.Back(); a.isPending && newest != nil {
+		a.isPending = false
+		close(a.budget.waiters.Remove(newest).(chan struct{}))
 	}
-	a.isPending = false
-	a.releaseBudget(false)
 }
 
 // close ends the call. hasSucceeded means that the scope has served its last retry.

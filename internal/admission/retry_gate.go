@@ -45,7 +45,8 @@ type Retry struct {
 type RetryGate struct {
 	exclusion     Exclusion
 	account       retryAccount
-	overloadCount int // The failures other than FailureDelay.
+	overloadCount int  // The failures other than FailureDelay.
+	needsToken    bool // ExcludeCall has returned one.
 }
 
 // NewRetryGate returns a RetryGate for a call that l counts. The caller must close it.
@@ -67,6 +68,9 @@ func (g *RetryGate) AdmitRetry(ctx context.Context, next Retry) bool {
 		if isFree = g.overloadCount <= freeRejectionCount; !isFree {
 			maxWaiterCount = max(int(float64(l.throughput.Load())*rejectedWaitTime.Seconds()), minRejectedWaiterCount)
 		}
+	}
+	if ctx.Err() != nil { // The failure may be that of ctx, which consumes no token. See Close.
+		return true
 	}
 	g.account.selectBudget(next.Scope)
 	g.exclusion.SetExcluded(!isFree)
@@ -100,36 +104,55 @@ func (g *RetryGate) AdmitFirstAttempt(ctx context.Context, scope RetryScope) boo
 // waitForToken also waits for room. Behind an overloaded scope's queue, it starts no attempt that would probably time out.
 func (g *RetryGate) waitForToken(ctx context.Context, maxWaiterCount int) bool {
 	startTime := time.Now()
-	if !g.account.waitForToken(ctx, maxWaiterCount, g.ExcludeCall) {
+	if !g.account.waitForToken(ctx, maxWaiterCount, func() { g.exclusion.SetExcluded(true) }) {
 		g.account.close(false)
 		return false
 	}
 	if scope := g.account.budget.scope; ctx.Err() == nil && scope.isOverloadScope() &&
 		isDeadlineWithin(ctx, min(time.Since(startTime), maxAttemptTime)) && g.account.table.hasWaiters(scope) {
 		g.account.returnToken()
+		g.account.close(false)
 		return false
 	}
-	g.ResumeCall(ctx, false)
+	g.waitForRoom(ctx)
 	return true
 }
 
-// ExcludeCall stops counting the call against the limit, before a wait that loads no store.
-func (g *RetryGate) ExcludeCall() { g.exclusion.SetExcluded(true) }
+func (g *RetryGate) waitForRoom(ctx context.Context) {
+	g.exclusion.SetExcluded(false)
+	g.exclusion.Limiter.RequeueCall(ctx)
+}
 
-// ResumeCall ends the wait of ExcludeCall. The call then waits for room, ahead of new work. isAfterOutage requests a limit if many
-// calls are about to follow.
-func (g *RetryGate) ResumeCall(ctx context.Context, isAfterOutage bool) {
+// ExcludeCall stops counting the call against the limit, before a wait that loads no store. It returns the call's token, which the
+// calls that need no such wait would lack meanwhile.
+func (g *RetryGate) ExcludeCall() {
+	g.exclusion.SetExcluded(true)
+	g.needsToken = g.account.returnToken() || g.needsToken
+}
+
+// ResumeCall ends the wait of ExcludeCall. The call then waits for a token if it had one, and for room, ahead of new work.
+// isAfterOutage requests a limit if many calls are about to follow. The result is that of AdmitRetry.
+func (g *RetryGate) ResumeCall(ctx context.Context, isAfterOutage bool) bool {
 	if isAfterOutage {
 		g.exclusion.Limiter.RecordResumption()
 	}
-	g.exclusion.SetExcluded(false)
-	g.exclusion.Limiter.RequeueCall(ctx)
+	if g.needsToken {
+		g.needsToken = false
+		return g.waitForToken(ctx, burstWaiterCount)
+	}
+	g.waitForRoom(ctx)
+	return true
 }
 
 // Close ends the call under ctx. Unless ctx has ended, the last attempt has got a response, which pays for further retries.
 func (g *RetryGate) Close(ctx context.Context) {
 	g.exclusion.SetExcluded(false)
-	if g.account.budget != nil {
-		g.account.close(ctx.Err() == nil)
+	if g.account.budget == nil {
+		return
 	}
+	hasResponse := ctx.Err() == nil
+	if !hasResponse {
+		g.account.passToken()
+	}
+	g.account.close(hasResponse)
 }

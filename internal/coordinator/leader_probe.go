@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"time"
@@ -18,17 +19,21 @@ import (
 const (
 	// minBusyCommitCount is the number of one-phase attempts in progress from which a coordinator probes no range whose stores have just responded.
 	minBusyCommitCount = 8
-	// maxProbeDelay is how long locked secondaries wait for the response to a probe.
+	// maxProbeDelay is how long locked secondaries wait for the response to a probe, beyond its expected duration.
 	maxProbeDelay = 200 * time.Millisecond
 	// maxConfirmationDelay is that limit for ConfirmLeader, whose caller holds no key yet.
 	maxConfirmationDelay = 500 * time.Millisecond
+	// probeDurationFactor is the slack in the expected duration of a probe.
+	probeDurationFactor = 2
 )
 
 // leaderProbe is a status request that takes no latch, writes nothing and is confirmed by a quorum.
 type leaderProbe struct {
 	request  pb.CheckStatusRequest
 	response pb.CheckStatusResponse
-	result   chan error
+	timeout  time.Duration
+	err      error // It is set before done is closed.
+	done     chan struct{}
 }
 
 // startLeaderProbe returns nil if the coordinator is busy with the stores of route. The caller has counted its attempt in c.onePhaseCount.
@@ -41,15 +46,25 @@ func (c *Coordinator) startLeaderProbe(ctx context.Context, route *routing.Route
 
 func (c *Coordinator) sendLeaderProbe(ctx context.Context, route *routing.Route, primaryKey []byte, startTS kv.Timestamp) *leaderProbe {
 	p := &leaderProbe{
-		request: pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, ReadTs: startTS}, result: make(chan error, 1),
+		request: pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, ReadTs: startTS}, done: make(chan struct{}),
+		timeout: maxProbeDelay + c.getExpectedProbeDuration(route),
 	}
+	startTime := time.Now()
 	c.router.StartTracedRoute(ctx, route, transport.MethodCheckStatus, &p.request, &p.response, func(err error) {
 		if err == nil {
 			route.RecordQuorumResponse()
+			c.getCommitProgress(route).probeDuration.Store(int64(time.Since(startTime)))
 		}
-		p.result <- err
+		p.err = err
+		close(p.done)
 	})
 	return p
+}
+
+// getExpectedProbeDuration follows the last probe of route, even one that its caller has given up, and the load of the cluster. With a
+// constant timeout, no attempt would pass a slow link, and a backlog would lock and roll back its secondaries repeatedly.
+func (c *Coordinator) getExpectedProbeDuration(route *routing.Route) time.Duration {
+	return probeDurationFactor * max(time.Duration(c.getCommitProgress(route).probeDuration.Load()), c.commitLatency.getLatency())
 }
 
 // isLeaderConfirmed waits for the response to p. It returns true if p is nil.
@@ -57,23 +72,39 @@ func (p *leaderProbe) isLeaderConfirmed(ctx context.Context) bool {
 	if p == nil {
 		return true
 	}
-	timer := time.NewTimer(maxProbeDelay)
+	timer := time.NewTimer(p.timeout)
 	defer timer.Stop()
 	select {
-	case err := <-p.result:
-		return err == nil
+	case <-p.done:
+		return p.err == nil
 	case <-timer.C:
 	case <-ctx.Done():
 	}
 	return false
 }
 
+// waitForEnd returns once p has a result or ctx has ended. The next attempt then has a timeout that covers such a probe.
+func (p *leaderProbe) waitForEnd(ctx context.Context) {
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+	}
+}
+
 // ConfirmLeader returns nil once a quorum has confirmed the leader of primaryKey. issuedTS is any recent timestamp of the oracle.
 func (c *Coordinator) ConfirmLeader(ctx context.Context, primaryKey []byte, issuedTS kv.Timestamp) error {
-	ctx, cancel := context.WithTimeout(ctx, maxConfirmationDelay)
+	route, err := c.router.LocateKey(ctx, primaryKey)
+	if err != nil {
+		return err
+	}
+	callContext, cancel := context.WithTimeout(ctx, maxConfirmationDelay+c.getExpectedProbeDuration(route))
 	defer cancel()
 	request := &pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: issuedTS, ReadTs: issuedTS}
-	return c.router.Send(ctx, &routing.Call{Method: transport.MethodCheckStatus, Request: request, Response: new(pb.CheckStatusResponse), Key: primaryKey})
+	err = c.router.CallKey(callContext, primaryKey, transport.MethodCheckStatus, request, new(pb.CheckStatusResponse))
+	if err != nil && callContext.Err() != nil {
+		c.sendLeaderProbe(ctx, route, bytes.Clone(primaryKey), issuedTS) // It measures a leader that is only slow.
+	}
+	return err
 }
 
 // isRecentlyConfirmed reports whether the stores of route have had a quorum within the lock TTL, which is a few commit latencies.
@@ -86,6 +117,8 @@ type commitProgress struct {
 	pendingCount atomic.Int32
 	updateTime   atomic.Int64 // In Unix nanoseconds: the last response, or the first request after an idle period.
 	blindWrites  blindWriteHistory
+
+	probeDuration atomic.Int64 // In nanoseconds, of the last probe that has succeeded.
 }
 
 func (p *commitProgress) isResponsive(lockTTL time.Duration) bool {

@@ -87,8 +87,11 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 	lockedKeys, isLocked, err := c.prewriteOperations(ctx, t.StartTS, secondaries)
 	if isLocked && !probe.isLeaderConfirmed(ctx) {
 		err = kv.NewError(pb.Code_CODE_UNAVAILABLE, "no quorum has confirmed a leader for primary_key=%.64q", t.PrimaryKey)
+		c.abortOperations(ctx, t.StartTS, lockedKeys, err)
+		probe.waitForEnd(ctx)
+		return 0, err
 	}
-	if !isLocked || err != nil {
+	if !isLocked {
 		c.abortOperations(ctx, t.StartTS, lockedKeys, err)
 		return 0, removeUnknownCode(err)
 	}

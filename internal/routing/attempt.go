@@ -155,6 +155,9 @@ func (r *Router) recordFailure(route *Route, target *node, coded *pb.Error) {
 		r.cache.updateRoutes(coded.Routes, false)
 		r.offerProxy(route, coded.Routes[0].LeaderNodeId, target)
 	}
+	if coded.Code == pb.Code_CODE_UNAVAILABLE && len(coded.Key) > 0 { // The leader works, and another range is unavailable.
+		return
+	}
 	switch coded.Code {
 	case pb.Code_CODE_NOT_SENT, pb.Code_CODE_OUTCOME_UNKNOWN, pb.Code_CODE_NOT_LEADER, pb.Code_CODE_RANGE_MISMATCH,
 		pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_WRONG_CLUSTER, pb.Code_CODE_NODE_REMOVED, pb.Code_CODE_INTERNAL:

@@ -105,6 +105,8 @@ func (g *RetryGate) selectScope(next Retry, failure admission.Failure) admission
 		return admission.RetryScope{StoreID: route.GetTarget().GetNodeID(), IsRead: next.IsRead}
 	case route == nil, next.IsKeyContended:
 		return admission.RetryScope{Key: string(next.Key)}
+	case failure == admission.FailureDelay && !route.HasFailed(): // A key that stays locked must not use up the budget of its range.
+		return admission.RetryScope{RangeID: route.Range.RangeId, Key: string(next.Key)}
 	}
 	return admission.RetryScope{RangeID: route.Range.RangeId}
 }
@@ -117,10 +119,11 @@ func (g *RetryGate) ExcludeCall(ctx context.Context) {
 }
 
 // ResumeCall ends the wait of ExcludeCall. See admission.RetryGate.ResumeCall.
-func (g *RetryGate) ResumeCall(ctx context.Context, isAfterOutage bool) {
-	if !admission.IsLowPriority(ctx) {
-		g.gate.ResumeCall(ctx, isAfterOutage)
+func (g *RetryGate) ResumeCall(ctx context.Context, isAfterOutage bool) error {
+	if !admission.IsLowPriority(ctx) && !g.gate.ResumeCall(ctx, isAfterOutage) {
+		return errScopeOverloaded
 	}
+	return nil
 }
 
 // Close ends the call under ctx.

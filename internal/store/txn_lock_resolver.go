@@ -135,8 +135,10 @@ func (s *store) requestStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStat
 	}
 	status, err := s.queryRootPrimary(request)
 	if err != nil {
-		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "key=%q is locked and its primary_key=%q gave no status: %v",
+		failure := kv.NewError(pb.Code_CODE_UNAVAILABLE, "key=%q is locked and its primary_key=%q gave no status: %v",
 			lock.Key, lock.PrimaryKey, err)
+		failure.Key = lock.Key // The caller keeps its route.
+		return nil, failure
 	}
 	if status.State == pb.TransactionState_TRANSACTION_STATE_ABSENT && status.IsBelowSafePoint &&
 		(!query.rollbackIfAbsent || query.mayDeferExpiry) {

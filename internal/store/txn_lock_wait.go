@@ -158,6 +158,7 @@ func (v *rangeView) settleUntilRelease(locks []*mvcc.Lock, query statusQuery, is
 // settleOverdueLocks has the primaries of locks decide. It returns early if the first lock changes meanwhile.
 func (v *rangeView) settleOverdueLocks(locks []*mvcc.Lock, options mvcc.ReadOptions) error {
 	query := statusQuery{readTS: options.ReadTS, skipsPush: options.SkipsPush, mayDeferExpiry: true}
+	defer v.store.exemptStatusWait()()
 	statuses, err := v.settleUntilRelease(locks, query, func() bool { return true })
 	for startTS, status := range statuses {
 		if !isDecided(status) {

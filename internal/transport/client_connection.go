@@ -185,6 +185,7 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	}
 	p.mutex.Unlock()
 
+	p.watchHostName(ctx, socket.RemoteAddr(), abort)
 	pool.goroutines.Go(func() { abort(connection.queue.runWriter(stream)) })
 	recordRead := func() {
 		connection.hasReceived.Store(true)

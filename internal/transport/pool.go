@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ type PoolConfig struct {
 	TLS     *tls.Config // Nil selects plaintext.
 	Logger  *slog.Logger
 	IsNode  bool // The process is a store or a meta member, for which servers reserve connections.
+	// LookupHost returns the IP addresses of a host name. Nil selects the resolver that TCPNetwork dials with.
+	LookupHost func(ctx context.Context, name string) ([]string, error)
 }
 
 type peerKey struct {
@@ -61,6 +64,9 @@ type Pool struct {
 func NewPool(config PoolConfig) *Pool {
 	config.Network = cmp.Or[Network](config.Network, TCPNetwork{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.LookupHost == nil {
+		config.LookupHost = net.DefaultResolver.LookupHost
+	}
 	pool := &Pool{Events: event.NewRecorder(event.Config{}), config: config, writeBudget: newWriteBudget()}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.peers.Store(&map[peerKey]*Peer{})

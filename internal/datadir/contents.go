@@ -10,14 +10,19 @@ import (
 
 // MarkInitialized durably records that the current id has created its subdirectories. The node calls it before it
 // takes part in Raft. It is idempotent.
-func (d *Directory) MarkInitialized() error {
+func (d *Directory) MarkInitialized() error { return d.setInitialized(true) }
+
+// MarkUninitialized undoes MarkInitialized, for a node that has deleted its subdirectories on purpose.
+func (d *Directory) MarkUninitialized() error { return d.setInitialized(false) }
+
+func (d *Directory) setInitialized(isInitialized bool) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	identity := d.GetIdentity()
-	if identity.IsInitialized {
+	if identity.IsInitialized == isInitialized {
 		return nil
 	}
-	identity.IsInitialized = true
+	identity.IsInitialized = isInitialized
 	return d.storeIdentity(identity)
 }
 

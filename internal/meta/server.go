@@ -111,12 +111,13 @@ func (s *Server) runMembers(ctx context.Context) error {
 func (s *Server) retireOrResumeID(ctx context.Context, cause error) error {
 	nodeID := s.directory.GetIdentity().NodeID
 	if !errors.Is(cause, node.ErrIDRetired) {
-		record, err := s.waitForStaleDiskOutcome(ctx, cause)
+		proof, err := s.waitForStaleDiskOutcome(ctx, cause)
 		if err != nil {
 			return err
-		} else if record != nil {
-			s.logger.Warn("resuming on an old disk, because another member has every acknowledged entry", "node_id", nodeID, "cause", cause)
-			return node.RetryWithoutSpace(ctx, s.logger, func() error { return s.saveResumption(record) })
+		} else if proof != nil {
+			s.logger.Warn("resuming on an old disk, because another member has every acknowledged entry", "node_id", nodeID,
+				"is_log_replaced", proof.replacement != nil, "cause", cause)
+			return node.RetryWithoutSpace(ctx, s.logger, func() error { return s.applyResumption(proof) })
 		}
 	}
 	s.logger.Warn("joining again under a new id", "node_id", nodeID, "cause", cause)

@@ -27,8 +27,14 @@ const (
 	sequenceMargin    = 1 << 40
 )
 
-// waitForStaleDiskOutcome returns nil if the member must retire its id, and otherwise the record under which it resumes.
-func (s *Server) waitForStaleDiskOutcome(ctx context.Context, cause error) (*pb.ResumptionRecord, error) {
+// resumption is the proof under which a member with an old disk keeps its id.
+type resumption struct {
+	record      *pb.ResumptionRecord
+	replacement *pb.MetaState // If it is not nil, it replaces the local state and log. See replaceHistory.
+}
+
+// waitForStaleDiskOutcome returns nil if the member must retire its id.
+func (s *Server) waitForStaleDiskOutcome(ctx context.Context, cause error) (*resumption, error) {
 	identity := s.directory.GetIdentity()
 	s.isDiskStale.Store(true)
 	defer s.isDiskStale.Store(false)
@@ -49,8 +55,8 @@ func (s *Server) waitForStaleDiskOutcome(ctx context.Context, cause error) (*pb.
 			}
 		}
 		if errors.Is(cause, multiraft.ErrRolledBack) && len(intact) > 0 && !slices.ContainsFunc(intact, probe.GetIsLeader) {
-			if record := s.proveResumption(ctx, answers, intact); record != nil {
-				return record, nil
+			if proof := s.proveResumption(ctx, answers, intact); proof != nil {
+				return proof, nil
 			}
 		}
 		if err := retry.Sleep(ctx, probeInterval); err != nil {
@@ -60,11 +66,11 @@ func (s *Server) waitForStaleDiskOutcome(ctx context.Context, cause error) (*pb.
 }
 
 // proveResumption returns nil unless the group needs this member, and the longest intact log has every acknowledged entry.
-func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *pb.ResumptionRecord {
+func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *resumption {
 	nodeID := s.directory.GetIdentity().NodeID
 	holder := slices.MaxFunc(intact, func(a, b probe) int { return kv.CompareEntries(a.LastEntry, b.LastEntry) })
 	logged := state.State{MetaState: holder.LoggedState}
-	if holder.LastEntry == nil || !isVoter(logged.GetMembership(), nodeID) || mayHaveForked(s.unverifiedPosition, logged) ||
+	if holder.LastEntry == nil || !isVoter(logged.GetMembership(), nodeID) ||
 		hasVoterQuorum(logged.Membership, func(id kv.NodeID) bool { return hasAnswerFrom(intact, id) }) {
 		return nil
 	}
@@ -92,7 +98,13 @@ func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *
 			record.SequenceOffset = max(record.SequenceOffset, position.Sequence+sequenceMargin)
 		}
 	}
-	return record
+	if !mayHaveForked(s.unverifiedPosition, logged) {
+		return &resumption{record: record}
+	}
+	if replacement := s.fetchCommittedState(ctx, holder); replacement != nil {
+		return &resumption{record, replacement}
+	}
+	return nil
 }
 
 // queryWitnesses returns the answer of each witness, or nil for a failed call.
@@ -123,6 +135,14 @@ func (m *member) answerStaleMember(ctx context.Context, response *pb.ProbeMember
 		}
 		response.LoggedState, response.LastEntry = m.describeLoggedState(), m.host.GetLastEntry(groupID)
 	}
+}
+
+// applyResumption is idempotent.
+func (s *Server) applyResumption(proof *resumption) error {
+	if proof.replacement != nil {
+		return s.replaceHistory(proof)
+	}
+	return s.saveResumption(proof.record)
 }
 
 func (s *Server) saveResumption(record *pb.ResumptionRecord) error {

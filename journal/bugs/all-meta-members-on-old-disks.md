@@ -21,12 +21,15 @@ restarted meta without `status` while the stores were down, and stopped it for g
 
 **Cost.** One file, written at a start without the witnesses and once after it; on a full disk it is skipped. After such a start, timestamps need one store.
 
-**Open.** A member of the second history could resume only without its log, and no code discards one under the same id. Meta therefore needs two newest
-directories, or one and the unchanged images of the others. `TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers` is the expected failure, and checks
-the second remedy.
+**Second fix.** One newest directory still did not recover meta, because a member of the second history can resume only without its log. Once the witnesses prove that another member has every
+acknowledged entry, such a member now deletes its log, and takes that member's committed state. Its disk is then an old image of the first history, and resumes as any other: with a vote floor, and a position above
+every recorded one. The second history has acknowledged nothing. No message or format is new. A crash during these few writes leaves a disk that counts as corrupt. That member joins again once the other has
+resumed. If both crash then, meta needs `perkv recover meta`, as before.
 
 **Later cases**, each with its own file: [empty stores clear the saved positions](empty-stores-clear-unverified-starts.md),
 [an empty](empty-store-confirms-old-meta-disks.md) or [a lagging store](lagging-stores-confirm-old-meta-disks.md) counts as the first answer, and
-[images from an unconfirmed start do not resume](unverified-meta-images-do-not-resume.md).
+[images from an unconfirmed start did not resume](unverified-meta-images-do-not-resume.md).
 
-**Tests.** `TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores`, `TestOldDisksOfAllMembersIssueNoTimestampWithoutStores`.
+**Tests.** `TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores`, `TestOldDisksOfAllMembersIssueNoTimestampWithoutStores`. For the second fix:
+`TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers`, formerly an expected failure; `TestSecondHistoryIsNotReplacedFromAnOldDirectory`, which fails without the comparison with the witnesses' last entry; and
+`TestPowerLossInsideTheReplacementOfASecondHistoryLosesNoHold`, which also passed once at every other write up to the 45th.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -117,33 +117,88 @@ func TestOldDisksOfAllMembersIssueNoTimestampWithoutStores(t *testing.T) {
 	})
 }
 
-// TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers also checks that meta loses no hold instead, and that it recovers
-// if the others get their images again.
+// runSecondHistory lets all members run on old disks until the stores have exposed them. The result restores the newest disk of holder.
+func runSecondHistory(s *scenario.Scenario, holder *testcluster.Node) (restoreNewestDisk func()) {
+	restoreNewestDisk = rollBackAllMembers(s, holder)
+	runMembersWithoutStores(s)
+	s.Network.HealPartitions()
+	time.Sleep(5 * time.Second)
+	return restoreNewestDisk
+}
+
+// The holder stops at the end, so that the others must have its history.
 func TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "members that have run on old disks do not resume beside a newest directory", func() (violation error) {
-		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-			members := s.ListMetaMembers()
-			restoreNewestDisk := rollBackAllMembers(s, members[0])
-			restoreImages := copyDisks(members[1:]...)
-			runMembersWithoutStores(s)
-			s.Network.HealPartitions()
-			time.Sleep(5 * time.Second)
-			restoreNewestDisk()
-			s.Require(members[0].Start())
-			status, err := s.GetStatus(s.WithTimeout(absenceDuration))
-			if err != nil {
-				violation = errors.New("meta has no leader")
-				restoreImages()
-				s.RestartNodes(members[1:]...)
-				status, err = s.GetStatus(s.WithTimeout(absenceDuration))
-			}
-			s.Require(err)
-			s.Require(checkReportHold(status))
-		})
-		return violation
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		holder := s.ListMetaMembers()[0]
+		runSecondHistory(s, holder)()
+		s.Require(holder.Start())
+		status, err := s.GetStatus(s.WithTimeout(absenceDuration))
+		s.Require(err)
+		s.Require(checkReportHold(status))
+		s.Require(s.WaitUntilHealthy(s.Context))
+		holder.Kill()
+		waitForReportHold(s)
+		s.SetValues("new", "a")
+		s.Require(holder.Start())
 	})
+}
+
+// The witnesses show that the best directory lacks the hold, so no member takes its state.
+func TestSecondHistoryIsNotReplacedFromAnOldDirectory(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		time.Sleep(time.Second) // Meta records the stores' positions.
+		holder, followers := findMetaRoles(s)
+		lagging := followers[0]
+		lagging.Kill()
+		restoreLaggingDisk, restoreOldDisks := copyDisks(lagging), copyDisks(holder, followers[1])
+		createReportHold(s)
+		cutPowerOfNodes(holder, followers[1])
+		restoreNewestDisk := copyDisks(holder)
+		restoreOldDisks()
+		runMembersWithoutStores(s)
+		s.Network.HealPartitions()
+		time.Sleep(5 * time.Second)
+		restoreLaggingDisk()
+		s.Require(lagging.Start())
+		requireNoMetaLeader(s)
+		restoreNewestDisk()
+		s.Require(holder.Start())
+		waitForReportHold(s)
+	})
+}
+
+// The member loses power while it replaces its log. It then resumes, or joins again once the other has.
+func TestPowerLossInsideTheReplacementOfASecondHistoryLosesNoHold(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	for _, writeCount := range []int{3, 9, 15, 21} {
+		t.Run(fmt.Sprint("write_count=", writeCount), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				holder, crashed, slow := s.ListMetaMembers()[0], s.ListMetaMembers()[1], s.ListMetaMembers()[2]
+				runSecondHistory(s, holder)()
+				s.Network.PartitionHosts([]string{slow.Name}, listHostNames(s.ListStores())) // It cannot resume first.
+				crashed.CutPowerAtWrite(writeCount, "", 0)
+				s.Require(holder.Start())
+				s.Require(retry.WaitUntil(s.WithTimeout(10*time.Second), func() error {
+					if crashed.IsRunning() {
+						return errors.New("the member runs: expected a power loss")
+					}
+					return nil
+				}))
+				s.Require(crashed.Start())
+				time.Sleep(2 * time.Second)
+				s.Network.HealPartitions()
+				status, err := s.GetStatus(s.WithTimeout(absenceDuration))
+				s.Require(err)
+				s.Require(checkReportHold(status))
+			})
+		})
+	}
 }
 
 // runMembersBesideEmptyStores starts the members, and the stores on empty directories. The result restores the stores' disks.
@@ -188,29 +243,22 @@ func TestOldDisksOfAllMembersAreDetectedAfterARunBesideEmptyStores(t *testing.T)
 func TestMetaImagesFromAStartWithoutStoresResume(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "an image with an unverified start counts as a second history", func() (violation error) {
-		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-			s.SetValues("value", "a")
-			time.Sleep(time.Second) // Meta records the stores' positions.
-			rolledBack := s.ListMetaMembers()[1:]
-			runMembersWithoutStores(s)
-			restoreImages := copyDisks(rolledBack...)
-			s.Network.HealPartitions()
-			for _, member := range rolledBack {
-				s.RestartNodes(member)
-				s.Require(s.WaitUntilHealthy(s.Context))
-			}
-			time.Sleep(2 * time.Second) // The stores save the members' positions.
-			rolledBack[0].Kill()
-			restoreNewestDisk := copyDisks(rolledBack[0])
-			restoreImages()
-			s.RestartNodes(rolledBack...)
-			if _, violation = s.GetStatus(s.WithTimeout(absenceDuration)); violation != nil {
-				restoreNewestDisk()
-				s.Require(rolledBack[0].Start())
-			}
-		})
-		return violation
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		time.Sleep(time.Second) // Meta records the stores' positions.
+		rolledBack := s.ListMetaMembers()[1:]
+		runMembersWithoutStores(s)
+		restoreImages := copyDisks(rolledBack...)
+		s.Network.HealPartitions()
+		for _, member := range rolledBack {
+			s.RestartNodes(member)
+			s.Require(s.WaitUntilHealthy(s.Context))
+		}
+		time.Sleep(2 * time.Second) // The stores save the members' positions.
+		restoreImages()
+		s.RestartNodes(rolledBack...)
+		_, err := s.GetStatus(s.WithTimeout(absenceDuration))
+		s.Require(err)
 	})
 }
 

@@ -38,9 +38,9 @@ func (h *Host) runTruncation() {
 		return maxSize / checkpointSizeDivisor * (minPercent + rand.N(maxPercent-minPercent)) / 100
 	}
 	dueSize := drawDueSize(30, 100)
-	_ = h.pollUntil(h.ctx, truncationInterval, func() (bool, error) {
+	truncateIfDue := func() error {
 		if err := h.relocateAllLogs(); err != nil {
-			return false, err
+			return err
 		}
 		if current := h.getMaxLogSize(); current != maxSize {
 			maxSize, lastSize = current, 0
@@ -58,7 +58,7 @@ func (h *Host) runTruncation() {
 		case isDue && appliedSize < maxSize/checkpointSizeDivisor/idleSizeDivisor && size > maxSize/idleSizeDivisor:
 			retainedSize = maxSize / idleSizeDivisor
 		case !isRequested && !isSizeDue && (!isDue || appliedSize == 0):
-			return false, nil
+			return nil
 		case size > maxSize, // Under load, the next checkpoint is due before the log has grown beyond lastSize.
 			appliedSize > maxSize/checkpointSizeDivisor && size+appliedSize > maxSize: // The limit would hasten the next one.
 			retainedSize = maxSize / 2
@@ -69,8 +69,16 @@ func (h *Host) runTruncation() {
 		timer.resetTimer()
 		lastSize = h.log.GetSize()
 		h.isCheckpointRequested.CompareAndSwap(isRequested, false)
-		return false, err
-	})
+		return err
+	}
+	for truncateIfDue() == nil {
+		select {
+		case <-time.After(truncationInterval):
+		case <-h.log.GetSpaceFailures():
+		case <-h.ctx.Done():
+			return
+		}
+	}
 }
 
 // FlushCheckpoints returns once the applied state of every group is durable, so that a restart need not replay it, or

@@ -125,7 +125,7 @@ func recoverLog(config Config, replay func(*recovery, []uint32) error) (*Log, er
 		stop:       make(chan struct{}),
 		groups:     make(map[uint64]*GroupLog),
 	}
-	l.recycler = &recycler{config: &l.config, stop: l.stop, wake: make(chan struct{}, 1)}
+	l.recycler = &recycler{config: &l.config, stop: l.stop, wake: make(chan struct{}, 1), spaceFailures: make(chan struct{}, 1)}
 	if err := l.recoverSegments(replay); err != nil {
 		return nil, fmt.Errorf("open log in %q: %w", config.Directory, errors.Join(err, l.closeFiles()))
 	}
@@ -289,6 +289,10 @@ func (l *Log) getOrCreateGroup(groupID uint64) *GroupLog {
 
 // IsOutOfSpace reports whether the disk has no space for a new segment.
 func (l *Log) IsOutOfSpace() bool { return l.recycler.isOutOfSpace.Load() }
+
+// GetSpaceFailures returns a channel that is signalled whenever a new segment has found no space, so also when the log takes a spare
+// on a full disk. A truncation must then precede the end of the last spare, since its own record needs space.
+func (l *Log) GetSpaceFailures() <-chan struct{} { return l.recycler.spaceFailures }
 
 // ListPinningGroups returns, for each group with entries older than the newest retainedSize bytes of the log, the
 // index to which it must truncate to release them. The log recycles released segments itself, and carries hard

@@ -34,6 +34,7 @@ type recycler struct {
 	spares           chan segmentFile // In the order of their numbers.
 	firstLiveSegment atomic.Uint32    // The value of the last synced release record.
 	isOutOfSpace     atomic.Bool
+	spaceFailures    chan struct{} // See Log.GetSpaceFailures.
 
 	// The segment files have the numbers from oldestNumber to nextNumber-1.
 	oldestNumber, nextNumber uint32
@@ -72,6 +73,7 @@ func (r *recycler) runLoop() error {
 				r.config.Logger.Warn("no disk space for a spare log segment; continuing with recycled segments",
 					"directory", r.config.Directory, "error", err)
 			}
+			syncutil.SendSignal(r.spaceFailures)
 			r.waitForSignal(time.After(outOfSpaceRetryInterval))
 		} else if err != nil {
 			return fmt.Errorf("prepare log segment %s: %w", formatSegmentName(r.nextNumber), err)

@@ -20,6 +20,7 @@ type clientConnection struct {
 	abort        context.CancelCauseFunc // Nil until the handshake is complete.
 	getRoundTrip func() time.Duration    // Set with abort. It returns 0 without an estimate.
 	hasReceived  atomic.Bool             // Whether a byte arrived since the last sweep.
+	isResolving  atomic.Bool             // Whether a client waits for a look-up, which no timeout of a call includes.
 	isAnswerDue  bool                    // Whether a frame was queued since a sweep last saw hasReceived.
 	silentSweeps int
 	acceptTime   time.Time        // When the dial succeeded, or zero.
@@ -120,21 +121,25 @@ func (p *Peer) newDownError(err error) error {
 }
 
 // openSocket dials the Peer's address. The server of this process gets a pipe, which needs no system call and no TLS.
-func (p *Peer) openSocket() (net.Conn, *tls.Config, error) {
+func (p *Peer) openSocket(connection *clientConnection) (net.Conn, *tls.Config, error) {
 	if p.IsLocal() {
 		socket, err := p.pool.local.Load().server.openPipe()
 		return socket, nil, err
 	}
-	ctx, cancel := context.WithTimeout(p.pool.ctx, dialTimeout)
-	defer cancel()
-	socket, err := p.pool.config.Network.Dial(ctx, p.address)
+	connection.isResolving.Store(!p.pool.config.IsNode)
+	hosts, err := p.pool.resolveHost(getHost(p.address))
+	connection.isResolving.Store(false)
+	if err != nil {
+		return nil, nil, err
+	}
+	socket, err := p.pool.dialHosts(hosts, p.address)
 	return socket, p.pool.config.TLS, err
 }
 
 // runConnection dials and transfers frames. It returns the cause of the failure once the socket is closed.
 func (p *Peer) runConnection(connection *clientConnection) error {
 	pool := p.pool
-	socket, tlsConfig, err := p.openSocket()
+	socket, tlsConfig, err := p.openSocket(connection)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +20,6 @@ type PoolConfig struct {
 	TLS     *tls.Config // Nil selects plaintext.
 	Logger  *slog.Logger
 	IsNode  bool // The process is a store or a meta member, for which servers reserve connections.
-	// LookupHost returns the IP addresses of a host name. Nil selects the resolver that TCPNetwork dials with.
-	LookupHost func(ctx context.Context, name string) ([]string, error)
 }
 
 type peerKey struct {
@@ -45,6 +42,7 @@ type Pool struct {
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
 	clusterID      atomic.Uint64
+	hosts          hostTable
 	sweeper        sweeper
 	silenceReports silenceReports
 	epochs         epochPolicyCell
@@ -64,9 +62,6 @@ type Pool struct {
 func NewPool(config PoolConfig) *Pool {
 	config.Network = cmp.Or[Network](config.Network, TCPNetwork{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.LookupHost == nil {
-		config.LookupHost = net.DefaultResolver.LookupHost
-	}
 	pool := &Pool{Events: event.NewRecorder(event.Config{}), config: config, writeBudget: newWriteBudget()}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.peers.Store(&map[peerKey]*Peer{})

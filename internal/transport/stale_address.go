@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -21,12 +20,12 @@ var errStaleAddress = errors.New("the host name now resolves to another IP addre
 // so the interval is half of the connection's age, and an old connection costs the name server almost nothing.
 func (p *Peer) watchHostName(ctx context.Context, remote net.Addr, abort context.CancelCauseFunc) {
 	name, remoteHost := getHost(p.address), getHost(remote.String())
-	if _, err := netip.ParseAddr(name); err == nil || name == "" || name == remoteHost || p.IsLocal() {
+	if !isHostName(name) || name == remoteHost || p.IsLocal() {
 		return
 	}
 	p.pool.goroutines.Go(func() {
 		for startTime := time.Now(); retry.Sleep(ctx, max(time.Since(startTime)/2, minResolutionInterval)) == nil; {
-			if p.hasHostNameMoved(ctx, name, remoteHost) {
+			if p.hasHostNameMoved(name, remoteHost) {
 				abort(errStaleAddress)
 			}
 		}
@@ -34,12 +33,13 @@ func (p *Peer) watchHostName(ctx context.Context, remote net.Addr, abort context
 }
 
 // hasHostNameMoved also requires a server at the new IP address, because an operator may change a name before moving its node.
-func (p *Peer) hasHostNameMoved(ctx context.Context, name, remoteHost string) bool {
-	hosts, err := p.pool.config.LookupHost(ctx, name)
-	if err != nil || slices.Contains(hosts, remoteHost) {
+func (p *Peer) hasHostNameMoved(name, remoteHost string) bool {
+	result := <-p.pool.startLookup(name)
+	hosts := result.Val.([]string)
+	if result.Err != nil || slices.Contains(hosts, remoteHost) {
 		return false
 	}
-	socket, _, err := p.openSocket()
+	socket, err := p.pool.dialHosts(hosts, p.address)
 	if err != nil {
 		return false
 	}
@@ -48,6 +48,6 @@ func (p *Peer) hasHostNameMoved(ctx context.Context, name, remoteHost string) bo
 }
 
 func getHost(address string) string {
-	host, _, _ := net.SplitHostPort(address) // The dial has validated address.
+	host, _, _ := net.SplitHostPort(address) // The dial reports a malformed address.
 	return host
 }

@@ -3,28 +3,30 @@ package transport_test
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 )
 
-// nameServer resolves every name to the simulated host in target, or fails if that is empty.
+// nameServer resolves every name to the simulated hosts in target after delay, or fails if that is empty.
 type nameServer struct {
 	transport.Network
 	target      atomic.Value
+	delay       time.Duration
 	lookupCount atomic.Int64
 }
 
-func (n *nameServer) Dial(ctx context.Context, _ string) (net.Conn, error) {
-	return n.Network.Dial(ctx, n.target.Load().(string)+":1")
-}
-
-func (n *nameServer) lookupHost(_ context.Context, name string) ([]string, error) {
+func (n *nameServer) LookupHost(ctx context.Context, name string) ([]string, error) {
 	n.lookupCount.Add(1)
+	if err := retry.Sleep(ctx, n.delay); err != nil {
+		return nil, err
+	}
 	if target := n.target.Load().(string); target != "" {
-		return []string{target}, nil
+		return strings.Fields(target), nil
 	}
 	return nil, &net.DNSError{Name: name, IsTemporary: true}
 }
@@ -41,7 +43,7 @@ func runWithNamedPeer(t *testing.T, test func(t *testing.T, names *nameServer, g
 		}
 		names := &nameServer{Network: f.network.GetHost("caller")}
 		names.target.Store("server")
-		peer := startPool(t, transport.PoolConfig{Network: names, LookupHost: names.lookupHost}).GetPeer("node.example:1", transport.LaneRequest)
+		peer := startPool(t, transport.PoolConfig{Network: names}).GetPeer("node.example:1", transport.LaneRequest)
 		requireNoError(t, callEcho(t, peer, "a", 0))
 		test(t, names, func() string {
 			var response rawMessage

@@ -55,7 +55,7 @@ func (p *Peer) sweepCalls() bool {
 // would only lengthen them. A ping and its pong travel through the same queues: the pong to one at half of the timeout
 // proves that the server has the request, and the pong to one at the deadline that no reply is on its way.
 func (p *Peer) checkTimeoutLocked(call *pendingCall, now time.Time) bool {
-	if call.deadline.IsZero() {
+	if call.deadline.IsZero() || p.connection != nil && p.connection.isResolving.Load() {
 		call.deadline = now.Add(call.timeout)
 	}
 	switch {

@@ -32,6 +32,7 @@ type Message interface {
 type Network interface {
 	Listen(address string) (net.Listener, error)
 	Dial(ctx context.Context, address string) (net.Conn, error)
+	LookupHost(ctx context.Context, name string) (hosts []string, err error) // hosts is not empty unless err is set.
 }
 
 // TCPNetwork is the operating system's network.
@@ -43,6 +44,11 @@ func (TCPNetwork) Listen(address string) (net.Listener, error) { return net.List
 // Dial implements Network.
 func (TCPNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// LookupHost implements Network.
+func (TCPNetwork) LookupHost(ctx context.Context, name string) ([]string, error) {
+	return net.DefaultResolver.LookupHost(ctx, name)
 }
 
 // Lane selects one of the connections to a peer, so that one class of traffic cannot delay another.

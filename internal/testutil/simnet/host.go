@@ -66,6 +66,9 @@ func (h *host) Listen(listenAddress string) (net.Listener, error) {
 	return h.listeners[port], nil
 }
 
+// LookupHost returns name, because a simulated host has no other address.
+func (*host) LookupHost(_ context.Context, name string) ([]string, error) { return []string{name}, nil }
+
 // Dial takes one round trip, and hangs while either direction is blocked.
 func (h *host) Dial(ctx context.Context, target string) (net.Conn, error) {
 	name, port, err := net.SplitHostPort(target)

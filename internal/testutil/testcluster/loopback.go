@@ -45,6 +45,7 @@ func (p *reservedPort) releasePort() {
 
 // loopbackProcess is the transport.Network of one process.
 type loopbackProcess struct {
+	transport.TCPNetwork
 	port *reservedPort
 
 	mutex    sync.Mutex
@@ -76,7 +77,7 @@ func (p *loopbackProcess) killProcess() {
 
 // Dial implements transport.Network.
 func (p *loopbackProcess) Dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := transport.TCPNetwork{}.Dial(ctx, address)
+	connection, err := p.TCPNetwork.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -116,6 +116,8 @@ func printPlannedRanges(writer io.Writer, ranges []recovery.PlannedRange, warnin
 		completeness := formatTimestamp(planned.CompleteTS)
 		if planned.IsEmpty {
 			completeness = "EMPTY: no replica has survived"
+		} else if planned.IsLive && len(planned.EndKey) == 0 {
+			completeness += ", not rebuilt: any key may belong to a partial transaction"
 		} else if planned.IsLive {
 			completeness += ", not rebuilt: a transaction's primary key was"
 		}
@@ -149,8 +151,17 @@ func (c *recoverApplyCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.printReport(report, func(writer io.Writer) { printRecoveryReport(writer, report) })
+		return cmp.Or(c.printReport(report, func(writer io.Writer) { printRecoveryReport(writer, report) }), checkRecoveryReport(report))
 	})
+}
+
+// checkRecoveryReport returns a negative answer if neither a snapshot nor the lists of report lead to a consistent state.
+func checkRecoveryReport(report *recovery.Report) error {
+	if report.CompleteTS != 0 || !report.IsAuditTruncated {
+		return nil
+	}
+	return negativeAnswerError{errors.New("every key is served, but no consistent snapshot is left, and partial transactions may be in " +
+		"no list: restore a backup into a new cluster, or check every key against the application's records")}
 }
 
 func printRecoveryReport(writer io.Writer, report *recovery.Report) {

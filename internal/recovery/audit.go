@@ -202,13 +202,18 @@ func (s *transactionSearch) addLiveKey(key []byte, startTS kv.Timestamp) {
 // listLiveSpans returns one span for each key of liveKeys, or the whole key space if the search has omitted some.
 func (s *transactionSearch) listLiveSpans() (spans []PlannedRange) {
 	if s.hasOmittedLiveKeys {
-		return []PlannedRange{{IsLive: true, CompleteTS: s.bounds.CompleteTS, LastCommitTS: s.bounds.LastCommitTS}}
+		return []PlannedRange{s.newWholeLiveSpan()}
 	}
 	for _, key := range slices.Sorted(maps.Keys(s.liveKeys)) {
 		completeTS := max(s.liveKeys[key], s.bounds.CompleteTS) // A lost commit follows both.
 		spans = append(spans, PlannedRange{StartKey: Key(key), EndKey: Key(key + "\x00"), IsLive: true, CompleteTS: completeTS, LastCommitTS: completeTS})
 	}
 	return spans
+}
+
+// newWholeLiveSpan returns the span that puts every key in doubt.
+func (s *transactionSearch) newWholeLiveSpan() PlannedRange {
+	return PlannedRange{IsLive: true, CompleteTS: s.bounds.CompleteTS, LastCommitTS: s.bounds.LastCommitTS}
 }
 
 // scanRecords passes each record that request selects to visit, one at a time, and only once if it has a key.

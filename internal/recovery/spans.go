@@ -66,6 +66,10 @@ func (r *Ranges) fillReport(ctx context.Context, plan *Plan, report *Report) err
 	if isWindowCollected(bounds.CompleteTS, status) {
 		report.CompleteTS, report.IsAuditTruncated, report.AuditedAfterTS = 0, true, max(report.AuditedAfterTS, status.ReadSafePoint)
 		report.Warnings = append(report.Warnings, collectedWindowWarning)
+		// GC may have deleted every record of a partial transaction, and the rollback records that identify a live key.
+		if !search.hasOmittedLiveKeys {
+			report.Ranges = append(report.Ranges, search.newWholeLiveSpan())
+		}
 	}
 	slices.SortStableFunc(report.Ranges, func(a, b PlannedRange) int { return bytes.Compare(a.StartKey, b.StartKey) })
 	return nil

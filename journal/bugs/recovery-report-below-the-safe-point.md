@@ -4,7 +4,9 @@
 - **Cause:** the search and the hold silently began at the safe point, which had passed the survivor's last commit.
 - **Fix of the report:** the search begins at `complete_ts`, and lists each transaction below the safe point that still has a version as unverified. `plan` warns before anything changes. The report
   has `complete_ts` 0 and `is_audit_truncated`, and the incident says so.
+- **Second fix:** `ranges` still claimed that keys outside the rebuilt spans had lost nothing, although GC may have deleted the records that identify them, and the command exited 0. The report now has a span that
+  covers every key, beside the keys that it knows, and the command exits 1 after it has printed the report.
 - **Open:** only a backup has a consistent snapshot, and a partial transaction whose versions were overwritten is in no list. No recovery can restore those versions. Holding the safe point for every absent replica would stop GC for as long as any store is down, and also after its replacement.
-  The command needs `--accept-data-loss`, and its exit code 0 means that every key is served. Neither its output nor its incident claims a complete time or list.
-- **Tests:** `TestReportOfASurvivorBelowTheSafePointIsMarked`, and the expected failure `TestSurvivorBelowTheSafePointLeavesAConsistentSnapshot`.
+  A disk that may be the last survivor can be arbitrarily old, so waiting for it costs unbounded space. No output of the command claims a complete time or list.
+- **Tests:** `TestReportOfASurvivorBelowTheSafePointIsMarked`, `TestRecoveryWithoutASnapshotOrCompleteListsIsANegativeAnswer`, and the expected failure `TestSurvivorBelowTheSafePointLeavesAConsistentSnapshot`.
 - **Cost:** the search tracks up to a million more transactions.

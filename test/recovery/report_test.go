@@ -226,6 +226,9 @@ func TestReportOfASurvivorBelowTheSafePointIsMarked(t *testing.T) {
 			!slices.ContainsFunc(report.UnverifiedTransactions, isPartial) {
 			s.T.Fatalf("report=%+v: expected the plan's warning, no complete_ts, is_audit_truncated, and the transaction of y", report)
 		}
+		if !slices.ContainsFunc(report.Ranges, func(span recovery.PlannedRange) bool { return span.IsLive && len(span.StartKey)+len(span.EndKey) == 0 }) {
+			s.T.Fatalf("ranges=%+v: expected one that covers every key", report.Ranges)
+		}
 		requireIncident(s, pb.IncidentKind_INCIDENT_KIND_RANGES_RECOVERED, "could not cover them all")
 	})
 }

@@ -49,6 +49,7 @@ type uploader struct {
 	logStartTS kv.Timestamp
 	writtenTS  kv.Timestamp // The end of the last log object whose write has begun.
 	history    history
+	lastWrites lastWrites // At cursorTS.
 	// comparisonTS is that of the last ruleOutLoss that has succeeded. It does not cover a base that was unfinished then.
 	comparisonTS kv.Timestamp
 	// baseTS is that of a base from which the log had no gap at the last audit, or 0. chainEndTS was restorable then.
@@ -119,6 +120,9 @@ func (u *uploader) startBackup(ctx context.Context) error {
 	u.history = record.history
 	u.cursorTS, err = c.findCursor(ctx, max(record.EndTS, record.HistoryStartTS, findBackupRecord(status, c.BackupID).GetCursorTs()))
 	if err != nil {
+		return err
+	}
+	if u.lastWrites, err = c.loadLastWrites(ctx, record, u.cursorTS); err != nil {
 		return err
 	}
 	if u.cursorTS != 0 {
@@ -209,7 +213,7 @@ func (u *uploader) buildRecord() *pb.BackupRecord {
 // skipLog continues the log after startTS, which makes a new base due.
 func (u *uploader) skipLog(startTS kv.Timestamp) {
 	restorableTS := u.buildRecord().RestorableTs
-	u.updateState(func() { u.chainEndTS, u.logStartTS, u.cursorTS = restorableTS, startTS, startTS })
+	u.updateState(func() { u.chainEndTS, u.logStartTS, u.cursorTS, u.lastWrites = restorableTS, startTS, startTS, nil })
 	syncutil.SendSignal(u.auditSignal)
 }
 

@@ -90,7 +90,7 @@ func (u *uploader) presentAttestation(ctx context.Context, request *pb.ReportBac
 // report, which would erase meta's evidence.
 func (u *uploader) startHistory(ctx context.Context, startTS kv.Timestamp) error {
 	next := history{HistoryStartTS: startTS}
-	if err := u.Store.PutObject(ctx, endRecordName, encodeJSON(endRecord{u.descriptor, u.getCursor(), next})); err != nil {
+	if err := u.Store.PutObject(ctx, endRecordName, encodeJSON(endRecord{u.descriptor, u.getCursor(), next, nil})); err != nil {
 		return err
 	}
 	u.skipLog(startTS)

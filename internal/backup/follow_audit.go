@@ -68,7 +68,7 @@ func (u *uploader) fillGap(ctx context.Context, afterTS, untilTS kv.Timestamp) e
 		}
 		defer snapshot.Close()
 		return u.copyChanges(ctx, logSegment{afterTS: afterTS, untilTS: untilTS, storedTS: untilTS,
-			recordObject: func(_ context.Context, entry logEntry) error {
+			recordObject: func(_ context.Context, entry logEntry, _ lastWrites) error {
 				afterTS = entry.untilTS
 				options.progress.recordProgress()
 				return nil

@@ -92,33 +92,49 @@ func (u *uploader) recordLogResult(err error) {
 type logSegment struct {
 	afterTS, untilTS kv.Timestamp // An untilTS of 0 is no end.
 	// If storedTS exceeds afterTS, the backup already has a base or a log object there, with which the changes must agree.
-	storedTS kv.Timestamp
+	storedTS   kv.Timestamp
+	lastWrites lastWrites // At afterTS.
 	// recordObject runs after each object is stored. After its failure, both are repeated.
-	recordObject func(context.Context, logEntry) error
+	recordObject func(context.Context, logEntry, lastWrites) error
 }
 
 // extendLog stores the changes from the cursor to untilTS, or without an end if that is 0.
 func (u *uploader) extendLog(ctx context.Context, untilTS kv.Timestamp) error {
-	return u.copyChanges(ctx, logSegment{afterTS: u.getCursor(), untilTS: untilTS, storedTS: u.resumedBaseTS,
-		recordObject: func(ctx context.Context, entry logEntry) error {
+	var cursorTS kv.Timestamp
+	var writes lastWrites
+	u.updateState(func() { cursorTS, writes = u.cursorTS, u.lastWrites })
+	return u.copyChanges(ctx, logSegment{afterTS: cursorTS, untilTS: untilTS, storedTS: u.resumedBaseTS, lastWrites: writes,
+		recordObject: func(ctx context.Context, entry logEntry, writes lastWrites) error {
 			reportContext, cancel := context.WithTimeout(ctx, attestationTimeout)
 			defer cancel()
 			if err := u.sendReport(reportContext, entry.untilTS); errors.Is(err, errHistoryChanged) || IsTakeover(err) {
 				return err
 			}
 			// The guard has just confirmed the location.
-			err := u.guard.Store.PutObject(ctx, endRecordName, encodeJSON(endRecord{u.descriptor, entry.untilTS, u.getHistory()}))
+			err := u.guard.Store.PutObject(ctx, endRecordName, encodeJSON(endRecord{u.descriptor, entry.untilTS, u.getHistory(), writes}))
 			if err == nil {
-				u.updateState(func() { u.cursorTS = entry.untilTS })
+				u.updateState(func() { u.cursorTS, u.lastWrites = entry.untilTS, writes })
 			}
 			return err
 		},
 	})
 }
 
-// openFeed returns a feed for segment. A recovery either fails the check of segment.storedTS, or ends that feed.
-func (u *uploader) openFeed(ctx context.Context, segment logSegment) (*feed.Feed, error) {
-	confirmRead := func(ctx context.Context) error { return u.checkSameHistory(ctx, segment.afterTS) }
+// logBatch is a batch of the feed, with the writes at its ResolvedTS.
+type logBatch struct {
+	feed.Batch
+	lastWrites lastWrites
+}
+
+// openFeed returns a feed for segment, whose consumer keeps delivered up to date. A recovery either fails the check of
+// segment.storedTS, or ends that feed.
+func (u *uploader) openFeed(ctx context.Context, segment logSegment, delivered *logBatch) (*feed.Feed, error) {
+	confirmRead := func(ctx context.Context) error {
+		if err := u.checkSameHistory(ctx, segment.afterTS); err != nil {
+			return err
+		}
+		return u.checkLastWrites(ctx, delivered.lastWrites, delivered.ResolvedTS)
+	}
 	if err := confirmRead(ctx); err != nil {
 		return nil, err
 	}
@@ -135,12 +151,13 @@ func (u *uploader) openFeed(ctx context.Context, segment logSegment) (*feed.Feed
 
 // copyChanges uploads one object at a time, so the log has no gap when the process is killed.
 func (u *uploader) copyChanges(ctx context.Context, segment logSegment) error {
-	changeFeed, err := u.openFeed(ctx, segment)
+	delivered := logBatch{feed.Batch{ResolvedTS: segment.afterTS}, segment.lastWrites}
+	changeFeed, err := u.openFeed(ctx, segment, &delivered)
 	if err != nil {
 		return err
 	}
 	feedContext, cancelFeed := context.WithCancel(ctx)
-	batches, feedErrs := make(chan feed.Batch, 1), make(chan error, 1)
+	batches, feedErrs := make(chan logBatch, 1), make(chan error, 1)
 	defer func() {
 		cancelFeed()
 		for range batches { // The channel is closed when the feed has ended.
@@ -149,7 +166,8 @@ func (u *uploader) copyChanges(ctx context.Context, segment logSegment) error {
 	go func() {
 		defer close(batches)
 		feedErrs <- changeFeed.Watch(feedContext, segment.afterTS, segment.untilTS, func(batch feed.Batch) error {
-			batches <- batch
+			delivered.ResolvedTS, delivered.lastWrites = batch.ResolvedTS, delivered.lastWrites.addChanges(batch.Changes)
+			batches <- logBatch{batch, delivered.lastWrites}
 			return nil
 		})
 	}()
@@ -176,16 +194,17 @@ func (u *uploader) copyChanges(ctx context.Context, segment logSegment) error {
 // logWriter collects the changes of one log object at a time, and reuses its buffers.
 type logWriter struct {
 	uploader       *uploader
-	recordObject   func(context.Context, logEntry) error
+	recordObject   func(context.Context, logEntry, lastWrites) error
 	entry          logEntry
+	lastWrites     lastWrites // At entry.untilTS.
 	block, content []byte
 }
 
-func (w *logWriter) addBatch(batch feed.Batch) {
+func (w *logWriter) addBatch(batch logBatch) {
 	for index := range batch.Changes {
 		w.block = kv.AppendChange(w.block, &batch.Changes[index])
 	}
-	w.entry.untilTS = batch.ResolvedTS
+	w.entry.untilTS, w.lastWrites = batch.ResolvedTS, batch.lastWrites
 }
 
 // flushObject retries every failure of the store until the object is stored, or ctx has ended.
@@ -200,7 +219,7 @@ func (w *logWriter) flushObject(ctx context.Context) error {
 		w.content = w.entry.encodeObject(w.content, clusterID, w.block)
 		err := u.Store.PutObject(ctx, w.entry.formatName(clusterID), w.content)
 		if err == nil {
-			err = w.recordObject(ctx, w.entry)
+			err = w.recordObject(ctx, w.entry, w.lastWrites)
 		}
 		switch {
 		case err == nil:

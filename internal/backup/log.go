@@ -211,17 +211,22 @@ func (c *catalog) extendChain(ctx context.Context, chain *logChain, untilTS kv.T
 func (c *catalog) findLogEnd(ctx context.Context, minTS kv.Timestamp) (kv.Timestamp, error) {
 	hours, err := c.listHours(ctx, formatHour(minTS))
 	for _, hour := range slices.Backward(hours) {
-		names, err := c.listDirectory(ctx, logDirectory+hour, "")
-		if err != nil {
-			return 0, err
-		}
-		for _, name := range slices.Backward(names) {
-			if entry, isValid := parseLogName(name, c.ClusterID); isValid {
-				return max(entry.untilTS, minTS), nil
-			}
+		if endTS, err := c.findHourEnd(ctx, hour); err != nil || endTS != 0 {
+			return max(endTS, minTS), err
 		}
 	}
 	return minTS, err
+}
+
+// findHourEnd returns the end of the newest log object in the directory hour, or 0.
+func (c *catalog) findHourEnd(ctx context.Context, hour string) (kv.Timestamp, error) {
+	names, err := c.listDirectory(ctx, logDirectory+hour, "")
+	for _, name := range slices.Backward(names) {
+		if entry, isValid := parseLogName(name, c.ClusterID); isValid {
+			return entry.untilTS, err
+		}
+	}
+	return 0, err
 }
 
 // listHours returns the directories of the log from firstHour on.

@@ -29,7 +29,8 @@ type restorePlan struct {
 }
 
 // planRestore selects the newest usable base at or before targetTS, or that of the unfinished restore with the marker resumed.
-func (c *catalog) planRestore(ctx context.Context, targetTS kv.Timestamp, resumed *marker) (plan restorePlan, err error) {
+// If follows is set, the restore continues after the plan.
+func (c *catalog) planRestore(ctx context.Context, targetTS kv.Timestamp, resumed *marker, follows bool) (plan restorePlan, err error) {
 	switch {
 	case resumed == nil:
 		plan.base, err = c.selectBase(ctx, targetTS)
@@ -46,7 +47,11 @@ func (c *catalog) planRestore(ctx context.Context, targetTS kv.Timestamp, resume
 	if plan.base != nil {
 		plan.startTS = plan.base.Timestamp
 	}
-	plan.chain, err = c.listChain(ctx, plan.startTS, targetTS)
+	if targetTS == 0 && !follows {
+		plan.chain, err = c.listRestoredChain(ctx, plan.startTS)
+	} else {
+		plan.chain, err = c.listChain(ctx, plan.startTS, targetTS)
+	}
 	switch {
 	case errors.Is(err, ErrDamaged):
 		return plan, fmt.Errorf("%w: the end of the log is unknown, so pass a time from --list in --at", err)
@@ -104,7 +109,7 @@ func VerifyBackup(ctx context.Context, options RestoreOptions) (Summary, error) 
 	if err != nil {
 		return Summary{}, err
 	}
-	plan, err := c.planRestore(ctx, options.TargetTS, nil)
+	plan, err := c.planRestore(ctx, options.TargetTS, nil, false)
 	if err != nil {
 		return Summary{}, err
 	}

@@ -126,7 +126,7 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 			return plan, err
 		}
 	}
-	plan, err = j.catalog.planRestore(ctx, j.task.targetTS, resumed)
+	plan, err = j.catalog.planRestore(ctx, j.task.targetTS, resumed, j.follows)
 	if err != nil {
 		return plan, err
 	}

@@ -16,4 +16,4 @@
   `TestRestartOfEveryNodeCausesNoGap` and `TestRecoveryOfMetaCausesNoGapInABackup` check for false gaps.
 - **Cost:** one more command of meta for each log object, and a request without a command for each read of changes. A backup that resumes after `--unregister` has a gap. A standby
   cannot move to another backup.
-- **Not covered:** a loss of which meta has no evidence, a return to the previous release before the finalization, and the objects that are stored between a loss and the report of its incident. [`peer_lost`](lost-peer-causes-no-gap.md) has its own entry.
+- **Not covered:** the objects that are stored between a loss and the report of its incident. [A loss of which meta has no evidence](backup-misses-a-loss-without-evidence.md) has its own check. [`peer_lost`](lost-peer-causes-no-gap.md) has its own entry.

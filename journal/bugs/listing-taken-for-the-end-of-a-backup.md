@@ -10,6 +10,15 @@
 - **Test:** `TestListingThatOmitsObjectsNeverShortensARestore`, `TestListingThatOmitsAManifestDeletesNoBase`, `TestEmptyListingLetsNoBackupOverwriteAnother`,
   `TestAbsentDescriptorNeverMakesAContinuousBackupASingleOne`, `TestS3ResponseThatIsNoListingOrNoSuchKeyProvesNoAbsence`, and `TestS3MeetsTheContract` on SeaweedFS.
 - **Cost:** one more write for each log object, and one more read for each poll of a standby.
-- **Open:** a backup that only 469ac2b4 wrote has no end record. The name of a log object contains its end, so no read can probe for a successor, and a listing that omits the newest objects equals the listing of a backup that ended
-  earlier. Requiring `--at` would reject every restore of such a backup as that release documents it, and the operator would copy the time from the same listing. The restore has exactly the commits up to the time that it
-  prints, and warns that only a listing shows that end. Resuming the backup with this release writes the record (`TestShortListingOfABackupWithoutAnEndRecordIsRejected` is the expected failure).
+
+## A backup without an end record
+
+A backup that only 469ac2b4 wrote has no end record, so a listing without its log still restored the base alone, with a warning and exit code 0.
+
+- **Fix:** the restore first derives a lower bound on the end from other listings: of each hour by its predictable name, up to 25 empty ones, and without a start key. The chain must reach that bound.
+  A continuous backup writes an object every second, so the restore also fails if no listing shows one, or if the second one shows less than the first. Each error names `--at`.
+- **No complete fix exists.** The name of a log object contains its end, down to the oracle's counter, so no read can probe for a successor. Storage that omits exactly the newest objects from every listing gives
+  the responses of a backup that ended earlier, which must be restored. That equals the removal of those objects. Always requiring `--at` would reject every restore of such a backup as that release documents it, and the
+  operator would copy the time from the same listing. The restore has exactly the commits up to the time that it prints. A standby lists again at each poll, and a promotion with `--source-endpoints` compares with the source.
+- **Cost:** about 30 more listings, only without the record. A backup that was killed before its first log object needs `--at`.
+- **Test:** `TestShortListingOfABackupWithoutAnEndRecordIsRejected`, with four faults of the listing.

@@ -63,7 +63,7 @@ func (c *Client) CreateHold(ctx context.Context, name string, ts Timestamp, ttl 
 		return convertError(err)
 	}
 	lead := kv.GetHoldLead(kv.Timestamp(ts), currentTS)
-	hold := &pb.Hold{Name: name, Timestamp: kv.Timestamp(ts), IsFeedCursor: feed.IsCursorHold(ctx)}
+	hold := &pb.Hold{Name: name, Timestamp: kv.Timestamp(ts), IsFeedCursor: feed.IsCursorHold(ctx), UnorderedCall: metaclient.GetUnorderedCall(ctx)}
 	_, err = setHold(ctx, c.connection.Meta, hold, lead+min(ttl, math.MaxInt64-lead))
 	return convertError(err)
 }
@@ -91,7 +91,7 @@ func setHold(ctx context.Context, meta *metaclient.Client, hold *pb.Hold, ttl ti
 }
 
 func deleteHold(ctx context.Context, meta *metaclient.Client, id holdID) error {
-	request := &pb.DeleteHoldRequest{Name: id.name, OwnerSecret: id.ownerSecret}
+	request := &pb.DeleteHoldRequest{Name: id.name, OwnerSecret: id.ownerSecret, UnorderedCall: metaclient.GetUnorderedCall(ctx)}
 	return sendHoldRequest(ctx, meta, transport.MethodDeleteHold, request, &pb.Empty{}, &request.RequestTs)
 }
 

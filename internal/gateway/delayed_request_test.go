@@ -2,12 +2,10 @@ package gateway_test
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/internal/gateway"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -55,19 +53,4 @@ func TestResumeKeyOfADeletionIsNoKeyAndNamesItsCluster(t *testing.T) {
 			requireSuccess(t, err)
 		}
 	})
-}
-
-func TestDelayedDeleteHoldKeepsALaterHoldOfThatName(t *testing.T) {
-	var violation error
-	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
-		request := &pb.DeleteHoldRequest{Name: "report"}
-		_, repetitionErr := h.DeleteHold(t.Context(), request)
-		_, creationErr := h.CreateHold(t.Context(), &pb.CreateHoldRequest{Name: request.Name, TtlMs: 60_000})
-		_, delayedErr := h.DeleteHold(t.Context(), request)
-		requireSuccess(t, errors.Join(repetitionErr, creationErr, delayedErr))
-		if h.listHolds()[request.Name] == 0 {
-			violation = errors.New("the delayed request has deleted the later hold")
-		}
-	})
-	knownbug.ExpectFailure(t, "the gateway cannot order delayed requests about a hold", func() error { return violation })
 }

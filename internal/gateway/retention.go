@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/metaclient"
 	pb "github.com/perkv/perkv/proto/gateway"
+	"github.com/perkv/perkv/proto/perkvpb"
 )
 
 // maxUnixSeconds is in the year 2106 as seconds, and in 1970 as milliseconds.
@@ -36,6 +38,7 @@ func (s *service) CreateHold(ctx context.Context, request *pb.CreateHoldRequest)
 		defer snapshot.Close()
 		ts = snapshot.GetTimestamp()
 	}
+	ctx = metaclient.WithUnorderedCall(ctx, &perkvpb.UnorderedHoldCall{IsPresent: request.Time == nil, TtlMs: request.TtlMs})
 	return &pb.CreateHoldResponse{ReadTs: uint64(ts)}, database.CreateHold(ctx, request.Name, ts, convertMilliseconds(request.TtlMs))
 }
 
@@ -49,5 +52,6 @@ func (s *service) DeleteHold(ctx context.Context, request *pb.DeleteHoldRequest)
 	if err != nil {
 		return nil, err
 	}
+	ctx = metaclient.WithUnorderedCall(ctx, &perkvpb.UnorderedHoldCall{CallerTs: request.RequestTs})
 	return &pb.DeleteHoldResponse{}, database.DeleteHold(ctx, request.Name)
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/feed"
+	"github.com/perkv/perkv/internal/metaclient"
 	pb "github.com/perkv/perkv/proto/gateway"
+	"github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
@@ -148,6 +150,7 @@ func (f *changeFeed) awaitBatchWithHold(ctx context.Context, holdTTL time.Durati
 	interval, renewalTTL := feed.PlanHoldRenewal(holdTTL)
 	deadline, _ := ctx.Deadline()
 	ctx = feed.WithCursorHold(ctx, uint64(f.position.options.Until))
+	ctx = metaclient.WithUnorderedCall(ctx, &perkvpb.UnorderedHoldCall{IsPresent: f.position.options.After == 0, TtlMs: uint64(holdTTL.Milliseconds())})
 	for {
 		renewalTime := time.Now()
 		if err := f.database.CreateHold(ctx, f.position.holdName, heldTS, renewalTTL); err != nil {

@@ -27,7 +27,7 @@ func (l *leader) setHold(ctx context.Context, request *pb.Hold, response *pb.Set
 	if request.IsCallerReadOnly && current.IsActive(version.HoldFloor) {
 		change.FloorTs = getReadOnlyHoldFloor(current)
 	}
-	err := l.changeHold(ctx, change)
+	err := l.changeHold(ctx, change, request.UnorderedCall)
 	response.FloorTs = l.getState().GetHoldFloor(request.Name)
 	return err
 }
@@ -46,12 +46,15 @@ func (l *leader) deleteHold(ctx context.Context, request *pb.DeleteHoldRequest, 
 	if strings.HasPrefix(request.Name, transport.ClientHoldPrefix) && request.OwnerSecret == "" && l.getState().IsActive(version.HoldFloor) {
 		change.FloorTs = request.RequestTs
 	}
-	return l.changeHold(ctx, change)
+	return l.changeHold(ctx, change, request.UnorderedCall)
 }
 
-func (l *leader) changeHold(ctx context.Context, change *pb.HoldChange) error {
+func (l *leader) changeHold(ctx context.Context, change *pb.HoldChange, unorderedCall *pb.UnorderedHoldCall) error {
 	if err := validateHoldName(change.Name); err != nil {
 		return err
+	}
+	if l.getState().IsActive(version.UnorderedHoldCalls) {
+		change.UnorderedCall = unorderedCall
 	}
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ChangeHold{ChangeHold: change}})
 }

@@ -1,18 +1,23 @@
-# Open: a delayed request through the gateway undoes a later change of a hold
+# A delayed request through the gateway undid a later change of a hold
 
 - **Found by:** the model-run tester of the [delayed deletion](delayed-gateway-deletion.md).
 - **Symptom:** a `DeleteHold` timed out and was repeated, and a hold of the same name was created. The first request then arrived and deleted it, so a read at its time failed with `SNAPSHOT_TOO_OLD`.
-  A delayed `CreateHold` can replace a later one in the same way. A name that is used once is not affected, and neither is the Go client.
+  A delayed `CreateHold` or `WatchPage` replaced a later hold. This entry first claimed that a name which is used once is safe. That was wrong: a copy of a `CreateHold` for the present moved the hold past the `read_ts` that its caller had received.
 - **Cause:** meta orders the changes of a hold by a timestamp, which the gateway fetches when the request arrives.
-- **No fix keeps the documented callers.** The gateway receives `DeleteHold`, `CreateHold`, `DeleteHold` from this caller, and the same from one that means the last deletion. Only a value that the caller carries could tell them apart, and unlike a deletion
-  of rows, these calls have no loop that carries one.
+- **Fix:** a call without a response may take effect at any time. So only a request of which another copy has been answered does harm, and meta has seen that copy. It keeps four values for each name, which bound the
+  gateway's earlier requests. A creation within those bounds succeeds, but keeps the hold's earlier promises until their expiry. A second deletion of a recreated hold fails, unless it has a `request_ts` from after the hold's last change.
+  Every other request has its full effect, so a caller that uses each name once, or moves a hold forward by timestamps, notices nothing.
+- **Options:**
 
   | Option | Why not |
   | --- | --- |
-  | A required timestamp in both requests | It breaks every caller, including those that use each name once and are safe. |
-  | Rejecting a name that has been used | It breaks each caller that renews or moves its hold, and the repetition of a `CreateHold` for the present. Meta also remembers only 4,096 names. |
-  | Deferring a deletion until the TTL | `DeleteHold` would succeed without its effect, and a delayed `CreateHold` would remain. |
-  | Asking whether the caller still waits | A proxy answers for it, and HTTP/1.1 has no such message. |
+  | A required timestamp in both requests | It breaks every caller. |
+  | Rejecting each creation that may be a copy | It breaks renewals, and the repetition after a lost response. |
+  | Returning the existing `read_ts` for a repeated hold of the present | A caller that moves its hold would read stale data. |
+  | Keeping the earlier timestamp for as long as the hold is renewed | That caller would stop GC for ever. The hold therefore records the next timestamp, and moves there once the earlier promises have expired. |
+  | Digests of the earlier requests | A feed sends ten distinct ones a second. |
+  | Deferring a doubtful deletion until the TTL | `DeleteHold` would succeed without its effect. |
 
-  The loss is of history, and is reported: a read at the held time fails, and never returns other data.
-- **Test:** `TestDelayedDeleteHoldKeepsALaterHoldOfThatName` is an expected failure.
+- **Cost:** a caller that deletes one name repeatedly must pass `request_ts`. One that keeps moving a hold to the present delays GC by up to twice its TTL. A delayed creation can still bring a deleted hold back until
+  its TTL, which loses nothing. Meta forgets a name after changes of 4,096 others. The fix needs the finalization.
+- **Test:** `TestDelayedDeleteHoldKeepsALaterHoldOfThatName`, `TestDelayedCreateHoldNeitherMovesNorShortensALaterHold`, `TestDelayedWatchPageShortensNoLaterHold`, `TestRepeatedHoldOfThePresentKeepsEachTimeForItsTTLAndAdvances`.

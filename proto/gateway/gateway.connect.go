@@ -93,7 +93,8 @@ type GatewayClient interface {
 	WatchChanges(context.Context, *WatchRequest) (*connect.ServerStreamForClient[WatchResponse], error)
 	// WatchPage returns the next message of that stream. Its after_ts tells the hold what the caller has processed.
 	WatchPage(context.Context, *WatchRequest) (*WatchResponse, error)
-	// CreateHold keeps a timestamp readable beyond the GC retention. It replaces a hold of the same name.
+	// CreateHold keeps a timestamp readable beyond the GC retention. It replaces a hold of the same name, unless the request may be a
+	// delayed copy of an earlier one: the hold then also keeps what it has protected, until its previous expiry.
 	CreateHold(context.Context, *CreateHoldRequest) (*CreateHoldResponse, error)
 	// DeleteHold ends a hold. Deleting an absent one succeeds.
 	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)
@@ -379,7 +380,8 @@ type GatewayHandler interface {
 	WatchChanges(context.Context, *WatchRequest, *connect.ServerStream[WatchResponse]) error
 	// WatchPage returns the next message of that stream. Its after_ts tells the hold what the caller has processed.
 	WatchPage(context.Context, *WatchRequest) (*WatchResponse, error)
-	// CreateHold keeps a timestamp readable beyond the GC retention. It replaces a hold of the same name.
+	// CreateHold keeps a timestamp readable beyond the GC retention. It replaces a hold of the same name, unless the request may be a
+	// delayed copy of an earlier one: the hold then also keeps what it has protected, until its previous expiry.
 	CreateHold(context.Context, *CreateHoldRequest) (*CreateHoldResponse, error)
 	// DeleteHold ends a hold. Deleting an absent one succeeds.
 	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)

@@ -2104,8 +2104,11 @@ func (x *CreateHoldResponse) GetReadTs() uint64 {
 }
 
 type DeleteHoldRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The read_ts of a GetValues that follows the last call about this hold. A hold that has changed since is kept. It is required
+	// if the name has been deleted without it and created again, because the request may then be a delayed copy.
+	RequestTs     uint64 `protobuf:"varint,2,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2145,6 +2148,13 @@ func (x *DeleteHoldRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteHoldRequest) GetRequestTs() uint64 {
+	if x != nil {
+		return x.RequestTs
+	}
+	return 0
 }
 
 type DeleteHoldResponse struct {
@@ -3071,9 +3081,11 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMsB\x06\n" +
 	"\x04time\"-\n" +
 	"\x12CreateHoldResponse\x12\x17\n" +
-	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\"'\n" +
+	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\"F\n" +
 	"\x11DeleteHoldRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_ts\x18\x02 \x01(\x04R\trequestTs\"\x14\n" +
 	"\x12DeleteHoldResponse\"m\n" +
 	"\x12DeleteRangeRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +

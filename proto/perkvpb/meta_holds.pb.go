@@ -31,10 +31,11 @@ type Hold struct {
 	TtlMs     uint64                 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // In a status, the remaining time.
 	// A new timestamp for each call, which its retries repeat. A request has no effect after one for the same name with a
 	// later request_ts. CODE_WRITE_CONFLICT asks for a new one.
-	RequestTs        uint64 `protobuf:"varint,4,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
-	OwnerSecret      string `protobuf:"bytes,5,opt,name=owner_secret,json=ownerSecret,proto3" json:"owner_secret,omitempty"`                       // The text from which the name of a client's own hold is derived.
-	IsFeedCursor     bool   `protobuf:"varint,280,opt,name=is_feed_cursor,json=isFeedCursor,proto3" json:"is_feed_cursor,omitempty"`               // The timestamp is the cursor of a change feed without an end, so its age is that consumer's lag.
-	IsCallerReadOnly bool   `protobuf:"varint,281,opt,name=is_caller_read_only,json=isCallerReadOnly,proto3" json:"is_caller_read_only,omitempty"` // The first server that receives the request sets it, from the caller's certificate.
+	RequestTs        uint64             `protobuf:"varint,4,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
+	OwnerSecret      string             `protobuf:"bytes,5,opt,name=owner_secret,json=ownerSecret,proto3" json:"owner_secret,omitempty"`                       // The text from which the name of a client's own hold is derived.
+	IsFeedCursor     bool               `protobuf:"varint,280,opt,name=is_feed_cursor,json=isFeedCursor,proto3" json:"is_feed_cursor,omitempty"`               // The timestamp is the cursor of a change feed without an end, so its age is that consumer's lag.
+	IsCallerReadOnly bool               `protobuf:"varint,281,opt,name=is_caller_read_only,json=isCallerReadOnly,proto3" json:"is_caller_read_only,omitempty"` // The first server that receives the request sets it, from the caller's certificate.
+	UnorderedCall    *UnorderedHoldCall `protobuf:"bytes,315,opt,name=unordered_call,json=unorderedCall,proto3" json:"unordered_call,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -118,6 +119,13 @@ func (x *Hold) GetIsCallerReadOnly() bool {
 	return false
 }
 
+func (x *Hold) GetUnorderedCall() *UnorderedHoldCall {
+	if x != nil {
+		return x.UnorderedCall
+	}
+	return nil
+}
+
 type SetHoldResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FloorTs       uint64                 `protobuf:"varint,1,opt,name=floor_ts,json=floorTs,proto3" json:"floor_ts,omitempty"` // As in HoldChange. If it exceeds the requested timestamp, the hold is at floor_ts instead.
@@ -167,6 +175,7 @@ type DeleteHoldRequest struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	RequestTs     uint64                 `protobuf:"varint,2,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"` // As in Hold.
 	OwnerSecret   string                 `protobuf:"bytes,3,opt,name=owner_secret,json=ownerSecret,proto3" json:"owner_secret,omitempty"`
+	UnorderedCall *UnorderedHoldCall     `protobuf:"bytes,315,opt,name=unordered_call,json=unorderedCall,proto3" json:"unordered_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,11 +231,148 @@ func (x *DeleteHoldRequest) GetOwnerSecret() string {
 	return ""
 }
 
+func (x *DeleteHoldRequest) GetUnorderedCall() *UnorderedHoldCall {
+	if x != nil {
+		return x.UnorderedCall
+	}
+	return nil
+}
+
+// UnorderedHoldCall describes a call that a gateway has received, and which may be a delayed copy of an earlier one.
+type UnorderedHoldCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsPresent     bool                   `protobuf:"varint,1,opt,name=is_present,json=isPresent,proto3" json:"is_present,omitempty"` // The caller holds the time of the call's arrival.
+	TtlMs         uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`             // As the caller has sent it.
+	CallerTs      uint64                 `protobuf:"varint,3,opt,name=caller_ts,json=callerTs,proto3" json:"caller_ts,omitempty"`    // If it is not 0, a deletion applies only to a hold whose last change precedes it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnorderedHoldCall) Reset() {
+	*x = UnorderedHoldCall{}
+	mi := &file_perkvpb_meta_holds_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnorderedHoldCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnorderedHoldCall) ProtoMessage() {}
+
+func (x *UnorderedHoldCall) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_holds_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnorderedHoldCall.ProtoReflect.Descriptor instead.
+func (*UnorderedHoldCall) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_holds_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnorderedHoldCall) GetIsPresent() bool {
+	if x != nil {
+		return x.IsPresent
+	}
+	return false
+}
+
+func (x *UnorderedHoldCall) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *UnorderedHoldCall) GetCallerTs() uint64 {
+	if x != nil {
+		return x.CallerTs
+	}
+	return 0
+}
+
+// UnorderedHoldHistory bounds the unordered calls that a name has had.
+type UnorderedHoldHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HasDeletion   bool                   `protobuf:"varint,1,opt,name=has_deletion,json=hasDeletion,proto3" json:"has_deletion,omitempty"` // Of one without caller_ts.
+	HasPresent    bool                   `protobuf:"varint,2,opt,name=has_present,json=hasPresent,proto3" json:"has_present,omitempty"`
+	MaxTs         uint64                 `protobuf:"varint,3,opt,name=max_ts,json=maxTs,proto3" json:"max_ts,omitempty"` // Of the creations without is_present.
+	MinTtlMs      uint64                 `protobuf:"varint,4,opt,name=min_ttl_ms,json=minTtlMs,proto3" json:"min_ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnorderedHoldHistory) Reset() {
+	*x = UnorderedHoldHistory{}
+	mi := &file_perkvpb_meta_holds_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnorderedHoldHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnorderedHoldHistory) ProtoMessage() {}
+
+func (x *UnorderedHoldHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_holds_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnorderedHoldHistory.ProtoReflect.Descriptor instead.
+func (*UnorderedHoldHistory) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_holds_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UnorderedHoldHistory) GetHasDeletion() bool {
+	if x != nil {
+		return x.HasDeletion
+	}
+	return false
+}
+
+func (x *UnorderedHoldHistory) GetHasPresent() bool {
+	if x != nil {
+		return x.HasPresent
+	}
+	return false
+}
+
+func (x *UnorderedHoldHistory) GetMaxTs() uint64 {
+	if x != nil {
+		return x.MaxTs
+	}
+	return 0
+}
+
+func (x *UnorderedHoldHistory) GetMinTtlMs() uint64 {
+	if x != nil {
+		return x.MinTtlMs
+	}
+	return 0
+}
+
 var File_perkvpb_meta_holds_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_holds_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_holds.proto\x12\rperkv.cluster\"\xe8\x01\n" +
+	"\x18perkvpb/meta_holds.proto\x12\rperkv.cluster\"\xb2\x02\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x15\n" +
@@ -235,14 +381,28 @@ const file_perkvpb_meta_holds_proto_rawDesc = "" +
 	"request_ts\x18\x04 \x01(\x04R\trequestTs\x12!\n" +
 	"\fowner_secret\x18\x05 \x01(\tR\vownerSecret\x12%\n" +
 	"\x0eis_feed_cursor\x18\x98\x02 \x01(\bR\fisFeedCursor\x12.\n" +
-	"\x13is_caller_read_only\x18\x99\x02 \x01(\bR\x10isCallerReadOnly\",\n" +
+	"\x13is_caller_read_only\x18\x99\x02 \x01(\bR\x10isCallerReadOnly\x12H\n" +
+	"\x0eunordered_call\x18\xbb\x02 \x01(\v2 .perkv.cluster.UnorderedHoldCallR\runorderedCall\",\n" +
 	"\x0fSetHoldResponse\x12\x19\n" +
-	"\bfloor_ts\x18\x01 \x01(\x04R\afloorTs\"i\n" +
+	"\bfloor_ts\x18\x01 \x01(\x04R\afloorTs\"\xb3\x01\n" +
 	"\x11DeleteHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_ts\x18\x02 \x01(\x04R\trequestTs\x12!\n" +
-	"\fowner_secret\x18\x03 \x01(\tR\vownerSecretB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
+	"\fowner_secret\x18\x03 \x01(\tR\vownerSecret\x12H\n" +
+	"\x0eunordered_call\x18\xbb\x02 \x01(\v2 .perkv.cluster.UnorderedHoldCallR\runorderedCall\"f\n" +
+	"\x11UnorderedHoldCall\x12\x1d\n" +
+	"\n" +
+	"is_present\x18\x01 \x01(\bR\tisPresent\x12\x15\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x1b\n" +
+	"\tcaller_ts\x18\x03 \x01(\x04R\bcallerTs\"\x8f\x01\n" +
+	"\x14UnorderedHoldHistory\x12!\n" +
+	"\fhas_deletion\x18\x01 \x01(\bR\vhasDeletion\x12\x1f\n" +
+	"\vhas_present\x18\x02 \x01(\bR\n" +
+	"hasPresent\x12\x15\n" +
+	"\x06max_ts\x18\x03 \x01(\x04R\x05maxTs\x12\x1c\n" +
+	"\n" +
+	"min_ttl_ms\x18\x04 \x01(\x04R\bminTtlMsB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
 var (
 	file_perkvpb_meta_holds_proto_rawDescOnce sync.Once
@@ -256,18 +416,22 @@ func file_perkvpb_meta_holds_proto_rawDescGZIP() []byte {
 	return file_perkvpb_meta_holds_proto_rawDescData
 }
 
-var file_perkvpb_meta_holds_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_perkvpb_meta_holds_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_perkvpb_meta_holds_proto_goTypes = []any{
-	(*Hold)(nil),              // 0: perkv.cluster.Hold
-	(*SetHoldResponse)(nil),   // 1: perkv.cluster.SetHoldResponse
-	(*DeleteHoldRequest)(nil), // 2: perkv.cluster.DeleteHoldRequest
+	(*Hold)(nil),                 // 0: perkv.cluster.Hold
+	(*SetHoldResponse)(nil),      // 1: perkv.cluster.SetHoldResponse
+	(*DeleteHoldRequest)(nil),    // 2: perkv.cluster.DeleteHoldRequest
+	(*UnorderedHoldCall)(nil),    // 3: perkv.cluster.UnorderedHoldCall
+	(*UnorderedHoldHistory)(nil), // 4: perkv.cluster.UnorderedHoldHistory
 }
 var file_perkvpb_meta_holds_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: perkv.cluster.Hold.unordered_call:type_name -> perkv.cluster.UnorderedHoldCall
+	3, // 1: perkv.cluster.DeleteHoldRequest.unordered_call:type_name -> perkv.cluster.UnorderedHoldCall
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_holds_proto_init() }
@@ -281,7 +445,7 @@ func file_perkvpb_meta_holds_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_holds_proto_rawDesc), len(file_perkvpb_meta_holds_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -286,8 +286,11 @@ type HoldRecord struct {
 	Timestamp      uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	ExpiryUptimeMs uint64                 `protobuf:"varint,3,opt,name=expiry_uptime_ms,json=expiryUptimeMs,proto3" json:"expiry_uptime_ms,omitempty"`
 	IsFeedCursor   bool                   `protobuf:"varint,280,opt,name=is_feed_cursor,json=isFeedCursor,proto3" json:"is_feed_cursor,omitempty"` // As in Hold.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If next_ts is not 0, the hold need not protect an earlier timestamp after move_uptime_ms.
+	NextTs        uint64 `protobuf:"varint,315,opt,name=next_ts,json=nextTs,proto3" json:"next_ts,omitempty"`
+	MoveUptimeMs  uint64 `protobuf:"varint,316,opt,name=move_uptime_ms,json=moveUptimeMs,proto3" json:"move_uptime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldRecord) Reset() {
@@ -348,15 +351,31 @@ func (x *HoldRecord) GetIsFeedCursor() bool {
 	return false
 }
 
+func (x *HoldRecord) GetNextTs() uint64 {
+	if x != nil {
+		return x.NextTs
+	}
+	return 0
+}
+
+func (x *HoldRecord) GetMoveUptimeMs() uint64 {
+	if x != nil {
+		return x.MoveUptimeMs
+	}
+	return 0
+}
+
 // HoldChange sets or deletes the hold name, unless a later request has changed it.
 type HoldChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	RequestTs     uint64                 `protobuf:"varint,2,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
-	Hold          *HoldRecord            `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"`                         // Absent for a deletion, and in MetaState.
-	FloorTs       uint64                 `protobuf:"varint,280,opt,name=floor_ts,json=floorTs,proto3" json:"floor_ts,omitempty"` // No hold of this name protects an earlier timestamp again. It never decreases, whatever request_ts is.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestTs        uint64                 `protobuf:"varint,2,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
+	Hold             *HoldRecord            `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"`                                                   // Absent for a deletion, and in MetaState.
+	FloorTs          uint64                 `protobuf:"varint,280,opt,name=floor_ts,json=floorTs,proto3" json:"floor_ts,omitempty"`                           // No hold of this name protects an earlier timestamp again. It never decreases, whatever request_ts is.
+	UnorderedCall    *UnorderedHoldCall     `protobuf:"bytes,315,opt,name=unordered_call,json=unorderedCall,proto3" json:"unordered_call,omitempty"`          // Absent in MetaState.
+	UnorderedHistory *UnorderedHoldHistory  `protobuf:"bytes,316,opt,name=unordered_history,json=unorderedHistory,proto3" json:"unordered_history,omitempty"` // Only in MetaState.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HoldChange) Reset() {
@@ -415,6 +434,20 @@ func (x *HoldChange) GetFloorTs() uint64 {
 		return x.FloorTs
 	}
 	return 0
+}
+
+func (x *HoldChange) GetUnorderedCall() *UnorderedHoldCall {
+	if x != nil {
+		return x.UnorderedCall
+	}
+	return nil
+}
+
+func (x *HoldChange) GetUnorderedHistory() *UnorderedHoldHistory {
+	if x != nil {
+		return x.UnorderedHistory
+	}
+	return nil
 }
 
 // TimestampSample records that the oracle had issued timestamp by uptime_ms.
@@ -2530,20 +2563,24 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\bfounders\x18\x03 \x03(\v2\x19.perkv.cluster.NodeRecordR\bfounders\x12'\n" +
 	"\x0fcluster_version\x18d \x01(\rR\x0eclusterVersion\x12\x1e\n" +
 	"\n" +
-	"meta_epoch\x18\xf5\x01 \x01(\rR\tmetaEpoch\"\x8f\x01\n" +
+	"meta_epoch\x18\xf5\x01 \x01(\rR\tmetaEpoch\"\xd0\x01\n" +
 	"\n" +
 	"HoldRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12(\n" +
 	"\x10expiry_uptime_ms\x18\x03 \x01(\x04R\x0eexpiryUptimeMs\x12%\n" +
-	"\x0eis_feed_cursor\x18\x98\x02 \x01(\bR\fisFeedCursor\"\x8a\x01\n" +
+	"\x0eis_feed_cursor\x18\x98\x02 \x01(\bR\fisFeedCursor\x12\x18\n" +
+	"\anext_ts\x18\xbb\x02 \x01(\x04R\x06nextTs\x12%\n" +
+	"\x0emove_uptime_ms\x18\xbc\x02 \x01(\x04R\fmoveUptimeMs\"\xa7\x02\n" +
 	"\n" +
 	"HoldChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_ts\x18\x02 \x01(\x04R\trequestTs\x12-\n" +
 	"\x04hold\x18\x03 \x01(\v2\x19.perkv.cluster.HoldRecordR\x04hold\x12\x1a\n" +
-	"\bfloor_ts\x18\x98\x02 \x01(\x04R\afloorTs\"L\n" +
+	"\bfloor_ts\x18\x98\x02 \x01(\x04R\afloorTs\x12H\n" +
+	"\x0eunordered_call\x18\xbb\x02 \x01(\v2 .perkv.cluster.UnorderedHoldCallR\runorderedCall\x12Q\n" +
+	"\x11unordered_history\x18\xbc\x02 \x01(\v2#.perkv.cluster.UnorderedHoldHistoryR\x10unorderedHistory\"L\n" +
 	"\x0fTimestampSample\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x04R\buptimeMs\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"c\n" +
@@ -2784,104 +2821,108 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*RecordRecoveryRequest)(nil),       // 22: perkv.cluster.RecordRecoveryRequest
 	nil,                                 // 23: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
 	(*ClusterSettings)(nil),             // 24: perkv.cluster.ClusterSettings
-	(*Membership)(nil),                  // 25: perkv.cluster.Membership
-	(*Incident)(nil),                    // 26: perkv.cluster.Incident
-	(*LogPosition)(nil),                 // 27: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),             // 28: perkv.cluster.RangeDescriptor
-	(*Administration)(nil),              // 29: perkv.cluster.Administration
-	(*FenceRecord)(nil),                 // 30: perkv.cluster.FenceRecord
-	(*ClusterVersion)(nil),              // 31: perkv.cluster.ClusterVersion
-	(*RangeRecovery)(nil),               // 32: perkv.cluster.RangeRecovery
-	(*BackupRecord)(nil),                // 33: perkv.cluster.BackupRecord
-	(*RestoreRecord)(nil),               // 34: perkv.cluster.RestoreRecord
-	(*Lineage)(nil),                     // 35: perkv.cluster.Lineage
-	(*NodeVersion)(nil),                 // 36: perkv.cluster.NodeVersion
-	(*Hold)(nil),                        // 37: perkv.cluster.Hold
-	(*AdministrationChange)(nil),        // 38: perkv.cluster.AdministrationChange
-	(*AcknowledgeIncidentsRequest)(nil), // 39: perkv.cluster.AcknowledgeIncidentsRequest
-	(*UpdateFencesRequest)(nil),         // 40: perkv.cluster.UpdateFencesRequest
-	(*ReportBackupRequest)(nil),         // 41: perkv.cluster.ReportBackupRequest
-	(*GetClusterResponse)(nil),          // 42: perkv.cluster.GetClusterResponse
-	(*HealthReport)(nil),                // 43: perkv.cluster.HealthReport
-	(*EntryId)(nil),                     // 44: perkv.cluster.EntryId
-	(*RecoveryBounds)(nil),              // 45: perkv.cluster.RecoveryBounds
+	(*UnorderedHoldCall)(nil),           // 25: perkv.cluster.UnorderedHoldCall
+	(*UnorderedHoldHistory)(nil),        // 26: perkv.cluster.UnorderedHoldHistory
+	(*Membership)(nil),                  // 27: perkv.cluster.Membership
+	(*Incident)(nil),                    // 28: perkv.cluster.Incident
+	(*LogPosition)(nil),                 // 29: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),             // 30: perkv.cluster.RangeDescriptor
+	(*Administration)(nil),              // 31: perkv.cluster.Administration
+	(*FenceRecord)(nil),                 // 32: perkv.cluster.FenceRecord
+	(*ClusterVersion)(nil),              // 33: perkv.cluster.ClusterVersion
+	(*RangeRecovery)(nil),               // 34: perkv.cluster.RangeRecovery
+	(*BackupRecord)(nil),                // 35: perkv.cluster.BackupRecord
+	(*RestoreRecord)(nil),               // 36: perkv.cluster.RestoreRecord
+	(*Lineage)(nil),                     // 37: perkv.cluster.Lineage
+	(*NodeVersion)(nil),                 // 38: perkv.cluster.NodeVersion
+	(*Hold)(nil),                        // 39: perkv.cluster.Hold
+	(*AdministrationChange)(nil),        // 40: perkv.cluster.AdministrationChange
+	(*AcknowledgeIncidentsRequest)(nil), // 41: perkv.cluster.AcknowledgeIncidentsRequest
+	(*UpdateFencesRequest)(nil),         // 42: perkv.cluster.UpdateFencesRequest
+	(*ReportBackupRequest)(nil),         // 43: perkv.cluster.ReportBackupRequest
+	(*GetClusterResponse)(nil),          // 44: perkv.cluster.GetClusterResponse
+	(*HealthReport)(nil),                // 45: perkv.cluster.HealthReport
+	(*EntryId)(nil),                     // 46: perkv.cluster.EntryId
+	(*RecoveryBounds)(nil),              // 47: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
 	24, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
 	1,  // 2: perkv.cluster.Genesis.founders:type_name -> perkv.cluster.NodeRecord
 	3,  // 3: perkv.cluster.HoldChange.hold:type_name -> perkv.cluster.HoldRecord
-	7,  // 4: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
-	8,  // 5: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
-	25, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
-	2,  // 7: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
-	1,  // 8: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	26, // 9: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
-	27, // 10: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 11: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
-	5,  // 12: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
-	3,  // 13: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
-	28, // 14: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 15: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
-	29, // 16: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
-	4,  // 17: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
-	30, // 18: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
-	11, // 19: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
-	5,  // 20: perkv.cluster.MetaState.outcome_samples:type_name -> perkv.cluster.TimestampSample
-	31, // 21: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	32, // 22: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
-	18, // 23: perkv.cluster.MetaState.unreported_jobs:type_name -> perkv.cluster.BackupJobs
-	33, // 24: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
-	34, // 25: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
-	35, // 26: perkv.cluster.MetaState.lineage:type_name -> perkv.cluster.Lineage
-	5,  // 27: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	27, // 28: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 29: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 30: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	36, // 31: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 32: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	37, // 33: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
-	31, // 34: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	23, // 35: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	26, // 36: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
-	14, // 37: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
-	15, // 38: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
-	12, // 39: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 40: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 41: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	28, // 42: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 43: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	38, // 44: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
-	1,  // 45: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 46: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	15, // 47: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
-	39, // 48: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
-	40, // 49: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 50: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	31, // 51: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	22, // 52: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
-	41, // 53: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
-	34, // 54: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
-	35, // 55: perkv.cluster.MetaCommand.record_lineage:type_name -> perkv.cluster.Lineage
-	36, // 56: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 57: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 58: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	42, // 59: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 60: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	27, // 61: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	43, // 62: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
-	10, // 63: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	44, // 64: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
-	44, // 65: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	36, // 66: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 67: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	26, // 68: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
-	45, // 69: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	25, // 4: perkv.cluster.HoldChange.unordered_call:type_name -> perkv.cluster.UnorderedHoldCall
+	26, // 5: perkv.cluster.HoldChange.unordered_history:type_name -> perkv.cluster.UnorderedHoldHistory
+	7,  // 6: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
+	8,  // 7: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
+	27, // 8: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
+	2,  // 9: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
+	1,  // 10: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	28, // 11: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
+	29, // 12: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 13: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
+	5,  // 14: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
+	3,  // 15: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
+	30, // 16: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 17: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
+	31, // 18: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
+	4,  // 19: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
+	32, // 20: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	11, // 21: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
+	5,  // 22: perkv.cluster.MetaState.outcome_samples:type_name -> perkv.cluster.TimestampSample
+	33, // 23: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	34, // 24: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
+	18, // 25: perkv.cluster.MetaState.unreported_jobs:type_name -> perkv.cluster.BackupJobs
+	35, // 26: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
+	36, // 27: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
+	37, // 28: perkv.cluster.MetaState.lineage:type_name -> perkv.cluster.Lineage
+	5,  // 29: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	29, // 30: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 31: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 32: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	38, // 33: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 34: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	39, // 35: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
+	33, // 36: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	23, // 37: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	28, // 38: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
+	14, // 39: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
+	15, // 40: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
+	12, // 41: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 42: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 43: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	30, // 44: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 45: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	40, // 46: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 47: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 48: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	15, // 49: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
+	41, // 50: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
+	42, // 51: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 52: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	33, // 53: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	22, // 54: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
+	43, // 55: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
+	36, // 56: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
+	37, // 57: perkv.cluster.MetaCommand.record_lineage:type_name -> perkv.cluster.Lineage
+	38, // 58: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 59: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 60: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	44, // 61: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 62: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	29, // 63: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	45, // 64: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
+	10, // 65: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	46, // 66: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	46, // 67: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	38, // 68: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 69: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	28, // 70: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
+	47, // 71: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }

@@ -84,6 +84,8 @@ func (m *HoldRecord) CloneVT() *HoldRecord {
 	r.Timestamp = m.Timestamp
 	r.ExpiryUptimeMs = m.ExpiryUptimeMs
 	r.IsFeedCursor = m.IsFeedCursor
+	r.NextTs = m.NextTs
+	r.MoveUptimeMs = m.MoveUptimeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -104,6 +106,8 @@ func (m *HoldChange) CloneVT() *HoldChange {
 	r.RequestTs = m.RequestTs
 	r.Hold = m.Hold.CloneVT()
 	r.FloorTs = m.FloorTs
+	r.UnorderedCall = m.UnorderedCall.CloneVT()
+	r.UnorderedHistory = m.UnorderedHistory.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1054,6 +1058,12 @@ func (this *HoldRecord) EqualVT(that *HoldRecord) bool {
 	if this.IsFeedCursor != that.IsFeedCursor {
 		return false
 	}
+	if this.NextTs != that.NextTs {
+		return false
+	}
+	if this.MoveUptimeMs != that.MoveUptimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1080,6 +1090,12 @@ func (this *HoldChange) EqualVT(that *HoldChange) bool {
 		return false
 	}
 	if this.FloorTs != that.FloorTs {
+		return false
+	}
+	if !this.UnorderedCall.EqualVT(that.UnorderedCall) {
+		return false
+	}
+	if !this.UnorderedHistory.EqualVT(that.UnorderedHistory) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2924,6 +2940,20 @@ func (m *HoldRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MoveUptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveUptimeMs))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.NextTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextTs))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.IsFeedCursor {
 		i--
 		if m.IsFeedCursor {
@@ -2985,6 +3015,30 @@ func (m *HoldChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnorderedHistory != nil {
+		size, err := m.UnorderedHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.UnorderedCall != nil {
+		size, err := m.UnorderedCall.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.FloorTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorTs))
@@ -5415,6 +5469,12 @@ func (m *HoldRecord) SizeVT() (n int) {
 	if m.IsFeedCursor {
 		n += 3
 	}
+	if m.NextTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextTs))
+	}
+	if m.MoveUptimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MoveUptimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5438,6 +5498,14 @@ func (m *HoldChange) SizeVT() (n int) {
 	}
 	if m.FloorTs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FloorTs))
+	}
+	if m.UnorderedCall != nil {
+		l = m.UnorderedCall.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnorderedHistory != nil {
+		l = m.UnorderedHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7005,6 +7073,44 @@ func (m *HoldRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFeedCursor = bool(v != 0)
+		case 315:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextTs", wireType)
+			}
+			m.NextTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 316:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveUptimeMs", wireType)
+			}
+			m.MoveUptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveUptimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7162,6 +7268,78 @@ func (m *HoldChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 315:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnorderedCall", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnorderedCall == nil {
+				m.UnorderedCall = &UnorderedHoldCall{}
+			}
+			if err := m.UnorderedCall.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 316:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnorderedHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnorderedHistory == nil {
+				m.UnorderedHistory = &UnorderedHoldHistory{}
+			}
+			if err := m.UnorderedHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13270,6 +13448,44 @@ func (m *HoldRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFeedCursor = bool(v != 0)
+		case 315:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextTs", wireType)
+			}
+			m.NextTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 316:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveUptimeMs", wireType)
+			}
+			m.MoveUptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveUptimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13431,6 +13647,78 @@ func (m *HoldChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 315:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnorderedCall", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnorderedCall == nil {
+				m.UnorderedCall = &UnorderedHoldCall{}
+			}
+			if err := m.UnorderedCall.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 316:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnorderedHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnorderedHistory == nil {
+				m.UnorderedHistory = &UnorderedHoldHistory{}
+			}
+			if err := m.UnorderedHistory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,9 @@ func (s State) GetHoldFloor(name string) kv.Timestamp {
 func (d Draft) changeHold(change *pb.HoldChange) error {
 	index, found := d.findHoldChange(change.Name)
 	recorded := &pb.HoldChange{Name: change.Name, RequestTs: change.RequestTs, FloorTs: max(change.FloorTs, d.GetHoldFloor(change.Name))}
+	if found {
+		recorded.UnorderedHistory = d.HoldChanges[index].UnorderedHistory
+	}
 	switch {
 	case change.RequestTs > d.OracleBound:
 		return kv.NewError(pb.Code_CODE_FUTURE_TIMESTAMP, "request_ts=%d is ahead of the oracle", change.RequestTs)
@@ -37,10 +40,14 @@ func (d Draft) changeHold(change *pb.HoldChange) error {
 			"request_ts=%d: expected a new timestamp, above %d", change.RequestTs, d.HoldChangeFloor)
 	case found && change.RequestTs <= d.HoldChanges[index].RequestTs:
 		recorded.RequestTs = d.HoldChanges[index].RequestTs
-	case change.Hold == nil:
-		d.deleteHold(change.Name)
 	default:
-		if err := d.setHold(change.Hold); err != nil {
+		hold, history, err := d.orderHoldChange(change, recorded.UnorderedHistory)
+		if err != nil {
+			return err
+		}
+		if recorded.UnorderedHistory = history; hold == nil {
+			d.deleteHold(change.Name)
+		} else if err := d.setHold(hold); err != nil {
 			return err
 		}
 	}

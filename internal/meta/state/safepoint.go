@@ -52,6 +52,9 @@ func (d Draft) pauseHolds(durationMs uint64) {
 	for index, hold := range d.Holds {
 		d.Holds[index] = hold.CloneVT()
 		d.Holds[index].ExpiryUptimeMs += durationMs
+		if hold.NextTs != 0 {
+			d.Holds[index].MoveUptimeMs += durationMs
+		}
 	}
 }
 

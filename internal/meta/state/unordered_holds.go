@@ -1,0 +1,71 @@
+package state
+
+import (
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A gateway orders a call by its arrival, so the request_ts of a delayed copy exceeds those of later calls. The caller has received a
+// response to another copy, or its call has no outcome yet and may take effect at any time. So a call is harmless unless an equal
+// one has preceded it. Such a call may also be meant anew, and never takes protection away: a creation keeps what the hold has promised,
+// and a deletion fails.
+
+// orderHoldChange returns the hold that change leaves, or nil, and the history of its name afterwards. previous may be nil.
+func (s State) orderHoldChange(change *pb.HoldChange, previous *pb.UnorderedHoldHistory) (*pb.HoldRecord, *pb.UnorderedHoldHistory, error) {
+	call, history := change.UnorderedCall, previous.CloneVT()
+	if call == nil {
+		return change.Hold, previous, nil
+	}
+	if history == nil {
+		history = &pb.UnorderedHoldHistory{MinTtlMs: ^uint64(0)}
+	}
+	index, isHeld := s.findHold(change.Name)
+	if change.Hold == nil {
+		history.HasDeletion = history.HasDeletion || call.CallerTs == 0
+		return nil, history, s.checkHoldDeletion(change, isHeld, previous.GetHasDeletion())
+	}
+	mayBeCopy := call.TtlMs >= history.MinTtlMs
+	if history.MinTtlMs = min(history.MinTtlMs, call.TtlMs); call.IsPresent {
+		mayBeCopy, history.HasPresent = mayBeCopy && history.HasPresent, true
+	} else {
+		mayBeCopy, history.MaxTs = mayBeCopy && change.Hold.Timestamp <= history.MaxTs, max(history.MaxTs, change.Hold.Timestamp)
+	}
+	if mayBeCopy && isHeld {
+		return s.extendHold(s.Holds[index], change.Hold), history, nil
+	}
+	return change.Hold, history, nil
+}
+
+// checkHoldDeletion returns an error if change may precede the last change of an existing hold.
+func (s State) checkHoldDeletion(change *pb.HoldChange, isHeld, hasEarlierDeletion bool) error {
+	const remedy = `set request_ts ("requestTs" in JSON) to the read_ts of a new GetValues`
+	switch callerTS := change.UnorderedCall.CallerTs; {
+	case callerTS > change.RequestTs:
+		return kv.NewError(pb.Code_CODE_FUTURE_TIMESTAMP, "request_ts=%d is ahead of the oracle: %s", callerTS, remedy)
+	case isHeld && callerTS == 0 && hasEarlierDeletion:
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "the hold %.64q was deleted and created again, so this DeleteHold may be a "+
+			"delayed copy of the earlier one, and has no effect: %s, or use each name once", change.Name, remedy)
+	case isHeld && callerTS != 0 && callerTS <= s.getHoldRequestTS(change.Name):
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "the hold %.64q has changed since request_ts=%d, so it is not deleted: %s",
+			change.Name, callerTS, remedy)
+	}
+	return nil
+}
+
+// extendHold returns a hold that protects requested, and each timestamp of current until the expiry that it had. A caller that keeps
+// moving the hold in this way thereby delays GC by at most twice its TTL.
+func (s State) extendHold(current, requested *pb.HoldRecord) *pb.HoldRecord {
+	heldTS, nextTS, moveUptimeMs := current.Timestamp, current.NextTs, current.MoveUptimeMs
+	if nextTS != 0 && moveUptimeMs <= s.UptimeMs {
+		heldTS, nextTS = max(heldTS, nextTS), 0
+	}
+	if nextTS == 0 {
+		nextTS, moveUptimeMs = requested.Timestamp, current.ExpiryUptimeMs
+	}
+	extended := requested.CloneVT()
+	extended.Timestamp, extended.ExpiryUptimeMs = min(heldTS, requested.Timestamp), max(current.ExpiryUptimeMs, requested.ExpiryUptimeMs)
+	if nextTS = min(nextTS, requested.Timestamp); nextTS > extended.Timestamp {
+		extended.NextTs, extended.MoveUptimeMs = nextTS, moveUptimeMs
+	}
+	return extended
+}

@@ -59,6 +59,7 @@ func (f *Feed) ReadInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, 
 		}
 		f.firstAfterTS, f.startTS = afterTS, cmp.Or(f.config.StartTS, startTS)
 	}
+	defer f.config.Monitor.clearLockWaits()
 	read := &intervalRead{feed: f, afterTS: afterTS, untilTS: untilTS, addBlock: addBlock}
 	spans, backoff := []*pb.ChangeSpan{{StartKey: f.config.StartKey, EndKey: f.config.EndKey}}, routing.NewBackoff()
 	for isFirstAttempt := true; ; isFirstAttempt = false {
@@ -154,9 +155,13 @@ func (r *intervalRead) addPage(store routing.Store, spans []routedSpan, response
 	}
 	remainders := response.Remainders
 	for index, covered := range spans[:response.SpanCount] {
+		var remainder *pb.ChangeSpanRemainder
 		if len(remainders) > 0 && int(remainders[0].SpanIndex) == index && remainders[0].Span != nil {
-			remainder := remainders[0]
-			covered.span, remainders = remainder.Span, remainders[1:]
+			remainder, remainders = remainders[0], remainders[1:]
+		}
+		r.feed.config.Monitor.recordLockWait(covered.span.StartKey, remainder.GetBlockingLock())
+		if remainder != nil {
+			covered.span = remainder.Span
 			if remainder.Error != nil {
 				err = cmp.Or(err, r.recordFailure(store, remainder.Error, covered))
 				continue

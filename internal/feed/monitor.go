@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -35,11 +36,18 @@ type Monitor struct {
 	// failure is the last error of a span, and failureTime the time of the first, since a span was last read.
 	failure     error
 	failureTime time.Time
+	lockWaits   map[string]lockWait // By the start key of the unread span.
+}
+
+// lockWait is a lock that has blocked every request for a span since startTime.
+type lockWait struct {
+	lock      *pb.BlockingLock
+	startTime time.Time
 }
 
 // NewMonitor returns the Monitor for one feed. consumerName, which may be empty, is the default of Config.ConsumerName.
 func NewMonitor(consumerName string) *Monitor {
-	return &Monitor{consumerName: consumerName, started: make(chan struct{})}
+	return &Monitor{consumerName: consumerName, started: make(chan struct{}), lockWaits: map[string]lockWait{}}
 }
 
 type monitorKey struct{}
@@ -92,7 +100,7 @@ func (m *Monitor) checkCluster() error {
 	return nil
 }
 
-// CheckProgress returns the cause if meta or a range has kept the feed waiting for stallTimeout. A feed that reads a backlog, or
+// CheckProgress returns the cause if meta, a range or a lock has kept the feed waiting for stallTimeout. A feed that reads a backlog, or
 // waits for its consumer, has no error.
 func (m *Monitor) CheckProgress() error {
 	m.mutex.Lock()
@@ -104,6 +112,12 @@ func (m *Monitor) CheckProgress() error {
 	if m.failure != nil && time.Since(m.failureTime) >= stallTimeout {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the change feed has waited %s for a range: %v",
 			time.Since(m.failureTime).Truncate(time.Second), m.failure)
+	}
+	for _, wait := range m.lockWaits {
+		if duration := time.Since(wait.startTime); duration >= stallTimeout {
+			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the change feed has waited %s for the lock with key=%.64q start_ts=%d, "+
+				"whose primary key %.64q is unavailable or undecided", duration.Truncate(time.Second), wait.lock.Key, wait.lock.StartTs, wait.lock.PrimaryKey)
+		}
 	}
 	return nil
 }
@@ -130,6 +144,23 @@ func (m *Monitor) recordSpanResult(err error) {
 	if m.failure == nil || !kv.HasCode(err, pb.Code_CODE_NOT_LEADER) { // A redirect would hide the leader's own error.
 		m.failure = err
 	}
+}
+
+// recordLockWait records that lock has blocked the span at startKey, or that none has if lock is nil.
+func (m *Monitor) recordLockWait(startKey []byte, lock *pb.BlockingLock) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if lock == nil {
+		delete(m.lockWaits, string(startKey))
+	} else if previous := m.lockWaits[string(startKey)].lock; previous.GetStartTs() != lock.StartTs || !bytes.Equal(previous.GetKey(), lock.Key) {
+		m.lockWaits[string(startKey)] = lockWait{lock.CloneVT(), time.Now()}
+	}
+}
+
+func (m *Monitor) clearLockWaits() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clear(m.lockWaits)
 }
 
 // GetStartChannel returns a channel that is closed once the feed has accepted its options and its cursor.

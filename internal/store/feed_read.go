@@ -58,6 +58,7 @@ type changeSpanState struct {
 	view         *rangeView
 	confirmation *waiter
 	hasLocks     bool
+	blockingLock *pb.BlockingLock // Set if changeLockTimeout has ended the wait for it.
 	err          error
 }
 
@@ -163,7 +164,7 @@ func (c *changeRead) resolveLocks(ctx context.Context) {
 	for index, span := range c.request.Spans {
 		if state := &c.spans[index]; state.err == nil && state.hasLocks {
 			ranges.Go(func() error {
-				state.err = c.resolveSpanLocks(ctx, state.view, span)
+				state.blockingLock, state.err = c.resolveSpanLocks(ctx, state.view, span)
 				return nil
 			})
 		}
@@ -171,7 +172,8 @@ func (c *changeRead) resolveLocks(ctx context.Context) {
 	_ = ranges.Wait() // Each span has its own error.
 }
 
-func (c *changeRead) resolveSpanLocks(ctx context.Context, view *rangeView, span *pb.ChangeSpan) error {
+func (c *changeRead) resolveSpanLocks(ctx context.Context, view *rangeView, span *pb.ChangeSpan) (*pb.BlockingLock, error) {
+	var firstLock *pb.BlockingLock
 	startKey, err := span.StartKey, ctx.Err()
 	if err == nil {
 		options := mvcc.ReadOptions{ReadTS: c.request.UntilTs}
@@ -179,14 +181,15 @@ func (c *changeRead) resolveSpanLocks(ctx context.Context, view *rangeView, span
 			locks := view.columns.FindBlockingLocks(startKey, span.EndKey, options)
 			if len(locks) > 0 {
 				startKey = locks[0].Key // A lock that appears below it commits after until_ts.
+				firstLock = &pb.BlockingLock{Key: locks[0].Key, PrimaryKey: locks[0].PrimaryKey, StartTs: locks[0].StartTS}
 			}
 			return locks, nil
 		})
 	}
 	if err != nil && ctx.Err() != nil {
-		return errViewChanged // The span is requested again, without a change of its route.
+		return firstLock, errViewChanged // The span is requested again, without a change of its route.
 	}
-	return err
+	return nil, err
 }
 
 // fillPage sets the response to the changes of the resolved spans, until the page is full. From the first span that needs a
@@ -230,7 +233,7 @@ func (c *changeRead) readSpans(page *mvcc.ChangePage) error {
 		}
 		remainder := &pb.ChangeSpanRemainder{SpanIndex: index, Span: unread}
 		if state.err != nil {
-			remainder.Span = span
+			remainder.Span, remainder.BlockingLock = span, state.blockingLock
 			if !errors.Is(state.err, errViewChanged) {
 				remainder.Error = kv.ConvertError(state.err)
 			}

@@ -272,7 +272,8 @@ type ChangeSpanRemainder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SpanIndex     uint32                 `protobuf:"varint,1,opt,name=span_index,json=spanIndex,proto3" json:"span_index,omitempty"`
 	Span          *ChangeSpan            `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
-	Error         *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"` // Absent if the page was full, or the span's locks were not resolved in time.
+	Error         *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`                                     // Absent if the page was full, or the span's locks were not resolved in time.
+	BlockingLock  *BlockingLock          `protobuf:"bytes,315,opt,name=blocking_lock,json=blockingLock,proto3" json:"blocking_lock,omitempty"` // The first lock that was not resolved in time.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +329,73 @@ func (x *ChangeSpanRemainder) GetError() *Error {
 	return nil
 }
 
+func (x *ChangeSpanRemainder) GetBlockingLock() *BlockingLock {
+	if x != nil {
+		return x.BlockingLock
+	}
+	return nil
+}
+
+type BlockingLock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	PrimaryKey    []byte                 `protobuf:"bytes,2,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
+	StartTs       uint64                 `protobuf:"varint,3,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockingLock) Reset() {
+	*x = BlockingLock{}
+	mi := &file_perkvpb_store_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockingLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockingLock) ProtoMessage() {}
+
+func (x *BlockingLock) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_store_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockingLock.ProtoReflect.Descriptor instead.
+func (*BlockingLock) Descriptor() ([]byte, []int) {
+	return file_perkvpb_store_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BlockingLock) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *BlockingLock) GetPrimaryKey() []byte {
+	if x != nil {
+		return x.PrimaryKey
+	}
+	return nil
+}
+
+func (x *BlockingLock) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
 var File_perkvpb_store_feed_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_feed_proto_rawDesc = "" +
@@ -356,12 +424,18 @@ const file_perkvpb_store_feed_proto_rawDesc = "" +
 	"\n" +
 	"remainders\x18\x03 \x03(\v2\".perkv.cluster.ChangeSpanRemainderR\n" +
 	"remainders\x12\x1b\n" +
-	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\"\x8f\x01\n" +
+	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\"\xd2\x01\n" +
 	"\x13ChangeSpanRemainder\x12\x1d\n" +
 	"\n" +
 	"span_index\x18\x01 \x01(\rR\tspanIndex\x12-\n" +
 	"\x04span\x18\x02 \x01(\v2\x19.perkv.cluster.ChangeSpanR\x04span\x12*\n" +
-	"\x05error\x18\x03 \x01(\v2\x14.perkv.cluster.ErrorR\x05errorB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
+	"\x05error\x18\x03 \x01(\v2\x14.perkv.cluster.ErrorR\x05error\x12A\n" +
+	"\rblocking_lock\x18\xbb\x02 \x01(\v2\x1b.perkv.cluster.BlockingLockR\fblockingLock\"\\\n" +
+	"\fBlockingLock\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
+	"\vprimary_key\x18\x02 \x01(\fR\n" +
+	"primaryKey\x12\x19\n" +
+	"\bstart_ts\x18\x03 \x01(\x04R\astartTsB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
 var (
 	file_perkvpb_store_feed_proto_rawDescOnce sync.Once
@@ -375,24 +449,26 @@ func file_perkvpb_store_feed_proto_rawDescGZIP() []byte {
 	return file_perkvpb_store_feed_proto_rawDescData
 }
 
-var file_perkvpb_store_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_perkvpb_store_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_perkvpb_store_feed_proto_goTypes = []any{
 	(*ReadChangesRequest)(nil),  // 0: perkv.cluster.ReadChangesRequest
 	(*ChangeSpan)(nil),          // 1: perkv.cluster.ChangeSpan
 	(*ReadChangesResponse)(nil), // 2: perkv.cluster.ReadChangesResponse
 	(*ChangeSpanRemainder)(nil), // 3: perkv.cluster.ChangeSpanRemainder
-	(*Error)(nil),               // 4: perkv.cluster.Error
+	(*BlockingLock)(nil),        // 4: perkv.cluster.BlockingLock
+	(*Error)(nil),               // 5: perkv.cluster.Error
 }
 var file_perkvpb_store_feed_proto_depIdxs = []int32{
 	1, // 0: perkv.cluster.ReadChangesRequest.spans:type_name -> perkv.cluster.ChangeSpan
 	3, // 1: perkv.cluster.ReadChangesResponse.remainders:type_name -> perkv.cluster.ChangeSpanRemainder
 	1, // 2: perkv.cluster.ChangeSpanRemainder.span:type_name -> perkv.cluster.ChangeSpan
-	4, // 3: perkv.cluster.ChangeSpanRemainder.error:type_name -> perkv.cluster.Error
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: perkv.cluster.ChangeSpanRemainder.error:type_name -> perkv.cluster.Error
+	4, // 4: perkv.cluster.ChangeSpanRemainder.blocking_lock:type_name -> perkv.cluster.BlockingLock
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_store_feed_proto_init() }
@@ -407,7 +483,7 @@ func file_perkvpb_store_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_store_feed_proto_rawDesc), len(file_perkvpb_store_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/perkv/perkv/internal/feed"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/version"
 )
 
 // Change is one committed write. Batches that commit as one group share CommitTS, and a key that several of them wrote
@@ -35,7 +36,8 @@ type WatchOptions struct {
 	// After and Until select the commits in (After, Until]. Zero means now, and no end. Until may be in the future.
 	After, Until Timestamp
 	// ClusterID, if set, is the result of GetClusterID that the consumer has saved with After. Any other cluster, such as a promoted
-	// standby, then yields ErrSnapshotTooOld, because its commits up to After may differ.
+	// standby, then yields ErrSnapshotTooOld, because its commits up to After may differ. Without it, a promoted or
+	// restored cluster recognizes only the cursors of its source.
 	ClusterID            string
 	IncludePreviousValue bool
 	// HoldName, if set, names a hold that keeps the consumer's cursor readable, and requires HoldTTL. The hold starts at
@@ -131,6 +133,22 @@ func (c *Client) checkCursorCluster(options WatchOptions) error {
 		options.After, clusterID, c.getClusterID())
 }
 
+// checkCursorBand rejects a cursor that another cluster has issued, if this one was promoted or restored. The highest timestamp of the
+// client has reached afterTS. If that predates the promotion, so does afterTS, and the stores reject it.
+func (c *Client) checkCursorBand(ctx context.Context, afterTS kv.Timestamp) error {
+	meta := c.connection.Meta
+	if !kv.IsForeignTimestamp(afterTS, kv.GetTimestampBand(meta.GetHighestTimestamp())) ||
+		!version.DecodePair(meta.GetCluster().ClusterVersion).Active.Includes(version.TimestampBands) {
+		return nil
+	}
+	currentTS, err := meta.GetTimestamp(ctx) // The highest one may be from an oracle of the previous release, which has no band.
+	if band := kv.GetTimestampBand(currentTS); err != nil || band == kv.OriginalBand || !kv.IsForeignTimestamp(afterTS, band) {
+		return convertError(err)
+	}
+	return newError(ErrSnapshotTooOld, "the cursor after=%d is no timestamp of cluster %016x, which was promoted or restored: "+
+		"start again from a new snapshot", afterTS, c.getClusterID())
+}
+
 // selectWatchStart returns options.After, or the current timestamp if that is 0.
 func (c *Client) selectWatchStart(ctx context.Context, options WatchOptions) (Timestamp, error) {
 	afterTS := options.After
@@ -142,6 +160,8 @@ func (c *Client) selectWatchStart(ctx context.Context, options WatchOptions) (Ti
 		afterTS = Timestamp(currentTS)
 	} else if err := c.validatePastTimestamp(ctx, afterTS); err != nil {
 		return 0, convertError(err)
+	} else if err := c.checkCursorBand(ctx, kv.Timestamp(afterTS)); err != nil {
+		return 0, err
 	}
 	if options.Until != 0 && options.Until < afterTS {
 		return 0, newError(ErrInvalidArgument, "watch ends at until=%d (%s), before it starts at after=%d (%s): "+

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/backup"
+	"github.com/perkv/perkv/internal/testutil/faultstore"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // resumeOldCursor promotes a standby beside a feed of its source, and commits there. It returns an error if the promoted cluster then
@@ -53,8 +55,59 @@ func TestPromotedClusterRejectsEveryCursorOfItsFencedSource(t *testing.T) {
 }
 
 func TestPromotedClusterRejectsEveryCursorOfItsUnfencedSource(t *testing.T) {
-	knownbug.ExpectFailure(t, "a cursor without a cluster id does not show which cluster has issued it", func() (violation error) {
-		runFixture(t, testcluster.Config{}, func(f *fixture) { violation = f.resumeOldCursor(false) })
-		return violation
+	runFixture(t, testcluster.Config{}, func(f *fixture) { requireSuccess(f.t, f.resumeOldCursor(false)) })
+}
+
+// requireOwnCursors checks that successor rejects the later timestamps of source as cursors, and accepts its own and a converted time.
+func requireOwnCursors(source, successor *site) {
+	t := source.t
+	t.Helper()
+	listCursors := func(s *site) []client.Timestamp {
+		result, err := s.session.Client.ExecuteBatch(t.Context(), client.SetValue([]byte("a"), nil))
+		requireSuccess(t, err)
+		time.Sleep(time.Second)
+		snapshot := openSnapshot(t, s.session.Client)
+		defer snapshot.Close()
+		return []client.Timestamp{result.CommitTS, result.CommitTS - 1, snapshot.GetTimestamp()}
+	}
+	resumeFeed := func(cursor client.Timestamp) error {
+		for _, err := range successor.session.Client.WatchChanges(t.Context(), nil, nil, client.WatchOptions{After: cursor, Until: cursor}) {
+			return err
+		}
+		return nil
+	}
+	time.Sleep(time.Second)
+	foreignCursors, convertedTS := listCursors(source), client.NewTimestamp(time.Now())
+	for _, cursor := range append(listCursors(successor), convertedTS, convertedTS-1) {
+		requireSuccess(t, resumeFeed(cursor))
+	}
+	for _, cursor := range foreignCursors {
+		requireErrorIs(t, resumeFeed(cursor), client.ErrSnapshotTooOld)
+	}
+}
+
+func TestEachSuccessorAcceptsOnlyItsOwnCursors(t *testing.T) {
+	testtier.RequireIntegration(t)
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.createStoppedBackup()
+		restored := startSite(f.t, testcluster.Config{})
+		_, err := f.restoreInto(f.t.Context(), restored, 0, backup.Options{})
+		requireSuccess(f.t, err)
+		requireOwnCursors(f.source, restored)
+		for range 3 {
+			running := f.startBackup()
+			standby, _ := f.startStandby(testcluster.Config{})
+			standby.promoteStandby()
+			running.killProcess()
+			requireOwnCursors(f.source, standby)
+			f.source, f.store = standby, faultstore.NewStore()
+		}
+		for _, n := range f.source.ListNodes() {
+			n.CutPower(0)
+		}
+		for _, n := range f.source.ListNodes() {
+			requireSuccess(f.t, n.Start())
+		}
+		requireOwnCursors(restored, f.source)
 	})
 }

@@ -105,8 +105,9 @@ func (f *Feed) Watch(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver
 	f.cursorTS.Store(afterTS)
 	defer f.startCursorReports(ctx)()
 	finalTS := cmp.Or(untilTS, ^kv.Timestamp(0))
-	var maxLength kv.Timestamp // Of the next interval. It is 0 unless the feed has more changes to read than it can sort.
-	var capacity int64         // The size at which the last sort overflowed.
+	var maxLength kv.Timestamp  // Of the next interval. It is 0 unless the feed has more changes to read than it can sort.
+	var overflowTS kv.Timestamp // The end that the last overflow has proposed.
+	var capacity int64          // The size at which the last sort overflowed.
 	for {
 		startTime := time.Now()
 		if f.meta.GetCluster().Lineage.GetSuccessorClusterId() != 0 { // The stores of cluster version 2 do not report it.
@@ -118,7 +119,10 @@ func (f *Feed) Watch(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver
 		}
 		endTS := min(currentTS, finalTS)
 		if maxLength != 0 && endTS-afterTS > maxLength {
-			endTS = afterTS + maxLength
+			// The end becomes a cursor. That of an overflow is a commit timestamp or its predecessor, and must not grow.
+			if endTS = afterTS + maxLength; endTS != overflowTS {
+				endTS = min(kv.AlignTimestamp(endTS, kv.GetTimestampBand(currentTS), 0), currentTS, finalTS)
+			}
 		} else {
 			maxLength = 0
 		}
@@ -130,7 +134,7 @@ func (f *Feed) Watch(ctx context.Context, afterTS, untilTS kv.Timestamp, deliver
 
 		size, err := f.deliverInterval(ctx, afterTS, endTS, endTS == finalTS, deliver)
 		if overflow, hasOverflowed := errors.AsType[*overflowError](err); hasOverflowed {
-			maxLength, capacity = overflow.untilTS-afterTS, size
+			maxLength, overflowTS, capacity = overflow.untilTS-afterTS, overflow.untilTS, size
 			continue
 		}
 		if err != nil || endTS == finalTS {

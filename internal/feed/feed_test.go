@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/feed"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
@@ -54,7 +55,9 @@ func TestBacklogBeyondTheSortSpaceIsReadInShorterIntervals(t *testing.T) {
 			for _, change := range batch.Changes {
 				actual = append(actual, fmt.Sprintf("%s@%d", change.Key, change.CommitTS))
 			}
-			batchCount++
+			if batchCount++; kv.IsForeignTimestamp(batch.ResolvedTS, kv.OriginalBand) {
+				t.Errorf("resolved_ts=%#x: expected a cursor in the band of the cluster", batch.ResolvedTS)
+			}
 			return nil
 		}))
 		if !slices.Equal(actual, expected) || batchCount < 4 || batchCount > 60 {

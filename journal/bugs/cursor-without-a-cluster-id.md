@@ -1,4 +1,4 @@
-# A cursor without a cluster id misses commits after a promotion
+# A cursor without a cluster id missed commits after a promotion
 
 - **Found by:** a model-run review of the stated limits. The variant with a fence showed while its test was written.
 - **Symptom:** a consumer resumes on the promoted cluster with a cursor that the old primary issued after the promotion. It never receives the new
@@ -8,18 +8,22 @@
 - **Fix, with a fence:** a fenced range says so in each page of changes. The feed then resolves nothing after its last commit, and ends. The promotion
   fetches a timestamp after the last range is fenced, and its safe point exceeds that, so every cursor of a feed is below it, under any clocks. The
   manual's examples now save the cluster id with the cursor.
-- **Open, without a fence:** no rule on the bare timestamp exists. An unreachable primary can issue any timestamp, and so can the promoted cluster. For each
-  value there are two histories that the promoted cluster cannot distinguish, in one of which the cursor is its own. These ways out were rejected:
+- **Fix, without a fence:** the cursor that users already save now shows its history. The two highest bits of the counter are a band, and a promoted or restored cluster issues timestamps from another band than its
+  source. The client compares the cursor's band with that of a timestamp of the cluster, so it needs no description of the cluster, which may be 5 s old. No program changes.
+
+  This entry first claimed that no rule on the bare timestamp exists, because either cluster can issue any value. That holds only while the oracles may. It also rejected such a tag, because it cannot cover a primary of an
+  earlier release or a converted time. But that release stays in band 0 unless it is ahead of its clock, and a converted time belongs to no cluster.
 
   | Option | Why not |
   | --- | --- |
-  | Require the id on a promoted cluster | Every consumer without one, and `perkv watch --after`, would stop at the promotion and stay stopped until its code changes, also after a correct isolation. |
-  | Require it only after a promotion without a fence | That is the promotion of a disaster. It would stop the same consumers on that day, even at a snapshot of the new cluster, and leave the bug for a restored copy. |
-  | A tag in the low bits of resolved timestamps | The cursors of a backlog are commit timestamps, and those of a new consumer are snapshots. Neither can be rounded. |
-  | A tag in every timestamp | It changes what the oracle may issue, and cannot cover a primary of an earlier release, or a converted time. |
+  | Require the id on a promoted cluster, or only without a fence | Every consumer without one would stay stopped until its code changes, on the day of a disaster, even at a snapshot of the new cluster. |
+  | A tag only in resolved timestamps | The cursors of a backlog are commit timestamps, and those of a new consumer are snapshots. Neither can be rounded. |
+  | A band from the cluster id | It would differ from the source's only by chance. |
   | A margin on the safe point | It bounds neither the old primary's clock nor its lifetime. |
 
-  Two standbys that are promoted without a fence share an epoch for a like reason: they share only the backup's storage, which a promotion must not
-  depend on, so neither can know of the other. Their cluster ids differ, and a client never changes its cluster.
-- **Cost:** an optional field in the response with changes.
-- **Test:** `TestPromotedClusterRejectsEveryCursorOfItsFencedSource`. `TestPromotedClusterRejectsEveryCursorOfItsUnfencedSource` is an expected failure.
+  Two kinds of cursor are computed, and needed care. The end of a shortened interval is moved into the band. The gateway's cursor inside a large commit is the commit timestamp minus 1, which would have looked like a
+  converted time, so an oracle skips the first counter of its band.
+- **Two standbys** that are promoted without a fence share an epoch and a band. No fix exists: they share only the backup's storage, which a promotion must not depend on, so they have the same state, and any rule
+  gives both the same value, or different ones only by chance. The epoch decides nothing: clients compare cluster ids, and never change their cluster. Each standby rejects the cursors of the source.
+- **Cost:** an optional field in the response with changes, and one in meta's state. An oracle has 65,000 timestamps a millisecond instead of 262,000. The promotion or restore must follow the finalization, and the consumer needs the new Go client.
+- **Test:** `TestPromotedClusterRejectsEveryCursorOfItsFencedSource`, `TestPromotedClusterRejectsEveryCursorOfItsUnfencedSource`, `TestEachSuccessorAcceptsOnlyItsOwnCursors`, `TestAlignedTimestampsAndTheirPredecessorsBelongToOneBand`.

@@ -1476,6 +1476,7 @@ type Lineage struct {
 	PromotionEpoch     uint32                 `protobuf:"varint,1,opt,name=promotion_epoch,json=promotionEpoch,proto3" json:"promotion_epoch,omitempty"`                       // Raised by each promotion.
 	ReplacedClusterIds []uint64               `protobuf:"fixed64,2,rep,packed,name=replaced_cluster_ids,json=replacedClusterIds,proto3" json:"replaced_cluster_ids,omitempty"` // The sources of the last promotions, oldest first.
 	SuccessorClusterId uint64                 `protobuf:"fixed64,3,opt,name=successor_cluster_id,json=successorClusterId,proto3" json:"successor_cluster_id,omitempty"`        // Not 0 once a promotion has begun to fence this cluster.
+	TimestampBand      uint32                 `protobuf:"varint,315,opt,name=timestamp_band,json=timestampBand,proto3" json:"timestamp_band,omitempty"`                        // The kv.TimestampBand of the oracle. A request can select only that of a restored cluster.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1527,6 +1528,13 @@ func (x *Lineage) GetReplacedClusterIds() []uint64 {
 func (x *Lineage) GetSuccessorClusterId() uint64 {
 	if x != nil {
 		return x.SuccessorClusterId
+	}
+	return 0
+}
+
+func (x *Lineage) GetTimestampBand() uint32 {
+	if x != nil {
+		return x.TimestampBand
 	}
 	return 0
 }
@@ -1784,11 +1792,12 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\n" +
 	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\x12\x19\n" +
 	"\bfence_ts\x18\x03 \x01(\x04R\afenceTs\x124\n" +
-	"\x16first_unreported_epoch\x18\x04 \x01(\rR\x14firstUnreportedEpoch\"\x96\x01\n" +
+	"\x16first_unreported_epoch\x18\x04 \x01(\rR\x14firstUnreportedEpoch\"\xbe\x01\n" +
 	"\aLineage\x12'\n" +
 	"\x0fpromotion_epoch\x18\x01 \x01(\rR\x0epromotionEpoch\x120\n" +
 	"\x14replaced_cluster_ids\x18\x02 \x03(\x06R\x12replacedClusterIds\x120\n" +
-	"\x14successor_cluster_id\x18\x03 \x01(\x06R\x12successorClusterId\"\xde\x01\n" +
+	"\x14successor_cluster_id\x18\x03 \x01(\x06R\x12successorClusterId\x12&\n" +
+	"\x0etimestamp_band\x18\xbb\x02 \x01(\rR\rtimestampBand\"\xde\x01\n" +
 	"\rRangeRecovery\x12\x1f\n" +
 	"\vstore_epoch\x18\x01 \x01(\rR\n" +
 	"storeEpoch\x12\x1f\n" +

@@ -485,6 +485,7 @@ func (m *Lineage) CloneVT() *Lineage {
 	r := new(Lineage)
 	r.PromotionEpoch = m.PromotionEpoch
 	r.SuccessorClusterId = m.SuccessorClusterId
+	r.TimestampBand = m.TimestampBand
 	if rhs := m.ReplacedClusterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1193,6 +1194,9 @@ func (this *Lineage) EqualVT(that *Lineage) bool {
 		}
 	}
 	if this.SuccessorClusterId != that.SuccessorClusterId {
+		return false
+	}
+	if this.TimestampBand != that.TimestampBand {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2480,6 +2484,13 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimestampBand != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampBand))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.SuccessorClusterId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SuccessorClusterId))
@@ -3096,6 +3107,9 @@ func (m *Lineage) SizeVT() (n int) {
 	}
 	if m.SuccessorClusterId != 0 {
 		n += 9
+	}
+	if m.TimestampBand != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampBand))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6266,6 +6280,25 @@ func (m *Lineage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SuccessorClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 315:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampBand", wireType)
+			}
+			m.TimestampBand = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampBand |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9659,6 +9692,25 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SuccessorClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 315:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampBand", wireType)
+			}
+			m.TimestampBand = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampBand |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,8 @@ type Group interface {
 	RaiseBound(bound kv.Timestamp, done func(error))
 	// ConfirmLeadership calls done with nil once a quorum has confirmed the term later than this call.
 	ConfirmLeadership(done func(error))
+	// GetTimestampBand returns the band of the next timestamps. It must not block.
+	GetTimestampBand() kv.TimestampBand
 }
 
 // Receiver gets the last of the requested timestamps. It must not block.
@@ -109,7 +111,7 @@ func (o *Oracle) serveRequest(r request) {
 		receive(0, err)
 		return
 	}
-	lastTS := max(o.lastTS, wallTS) + kv.Timestamp(count)
+	lastTS := kv.AlignTimestamp(max(o.lastTS, wallTS), o.group.GetTimestampBand(), count) + kv.Timestamp(count)
 	isAllocated := lastTS <= o.bound && !o.isPaused
 	isQueued := !isAllocated && len(o.waiters) < maxWaiterCount
 	if isAllocated {

@@ -33,6 +33,8 @@ func (g *fakeGroup) RaiseBound(bound kv.Timestamp, done func(error)) {
 
 func (g *fakeGroup) ConfirmLeadership(done func(error)) { done(g.err) }
 
+func (*fakeGroup) GetTimestampBand() kv.TimestampBand { return kv.OriginalBand }
+
 func (g *fakeGroup) commitBounds() {
 	for len(g.pending) > 0 {
 		commit := g.pending[0]

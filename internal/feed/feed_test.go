@@ -24,8 +24,9 @@ func TestBacklogBeyondTheSortSpaceIsReadInShorterIntervals(t *testing.T) {
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		ctx, database := t.Context(), cluster.MustNewClient(t)
 		requireNoError(t, database.SplitRanges(ctx, [][]byte{[]byte("010"), []byte("050")}))
-		afterTS, err := cluster.Admin.Meta.GetTimestamp(ctx)
+		afterTS, err := cluster.Admin.Meta.GetTimestamps(ctx, 1000)
 		requireNoError(t, err)
+		afterTS += 999 // The lengths of the intervals then lead out of the band.
 		var expected, actual []string
 		var untilTS client.Timestamp
 		for index := range 60 {

@@ -15,8 +15,15 @@ const (
 )
 
 // GetSpareCapacity returns the size of the content that OverwriteFile can write to name without new disk space.
-func (d *Directory) GetSpareCapacity(name string) int {
-	info, err := d.fs.Stat(d.GetNodePath(sparePrefix + name))
+func (d *Directory) GetSpareCapacity(name string) int { return d.getContentSize(sparePrefix + name) }
+
+// GetOverwriteCapacity is GetSpareCapacity for any number of writes, which alternate between two files. It can be 0 during a write.
+func (d *Directory) GetOverwriteCapacity(name string) int {
+	return min(d.getContentSize(name), d.GetSpareCapacity(name))
+}
+
+func (d *Directory) getContentSize(name string) int {
+	info, err := d.fs.Stat(d.GetNodePath(name))
 	if err != nil {
 		return 0
 	}

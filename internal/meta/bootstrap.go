@@ -120,6 +120,7 @@ func (s *Server) answerProbe(
 		m.describeStartConfirmation(request, response)
 		response.IsCallerExcluded = current.IsExcludedMember(request.NodeId)
 		response.IsStarted, response.DiskFault = m.isStarted.Load(), m.getDiskFault()
+		response.StateCapacity = m.capacities.getCapacity(m.nodeID)
 		response.HealthReport, response.WallTimeMs = m.createHealthReport(), s.config.GetWallTime().UnixMilli()
 		joinTime := s.joinTime.Load()
 		response.HasJoinedRecently = joinTime != nil && time.Since(*joinTime) < metaclient.MaxRefreshDelay

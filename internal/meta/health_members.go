@@ -148,6 +148,7 @@ func (m *member) collectMemberMeasurements(ctx context.Context) (measurements he
 			continue
 		}
 		reports[response.Member.GetNodeId()], records = response.HealthReport, append(records, response.Member)
+		m.capacities.byNodeID.Store(response.Member.GetNodeId(), response.StateCapacity)
 		if response.WallTimeMs != 0 {
 			clockOffsets = append(clockOffsets, time.UnixMilli(response.WallTimeMs).Sub(queryTime))
 		}

@@ -56,7 +56,7 @@ func (l *leader) changeHold(ctx context.Context, change *pb.HoldChange, unordere
 	if l.getState().IsActive(version.UnorderedHoldCalls) {
 		change.UnorderedCall = unorderedCall
 	}
-	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ChangeHold{ChangeHold: change}})
+	return l.proposeHoldChange(ctx, change)
 }
 
 func validateHoldName(name string) error {

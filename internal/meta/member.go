@@ -45,6 +45,7 @@ type member struct {
 
 	clusterCheck clusterCheck // Only the goroutine of serveRequests uses it.
 	isDiskFull   atomic.Bool
+	capacities   stateCapacities
 	memberHealth memberHealth
 
 	isStarted    atomic.Bool
@@ -208,8 +209,7 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 	m.goroutines.Go(m.sampleFollowers)
 	m.goroutines.Go(func() { m.outbox.DeliverReports(m.ctx, m.sendIncidentReport) })
 	for retry.Sleep(ctx, watchInterval) == nil {
-		_, isDiskFull := m.server.directory.CheckSpace()
-		m.isDiskFull.Store(isDiskFull)
+		m.checkDiskSpace()
 		if m.leader.Load() == nil || !m.clusterCheck.isConfirmed {
 			if _, err := m.consultPeers(ctx); err != nil {
 				return err

@@ -10,7 +10,13 @@
   version in place, and exchanges the two through a hard link, so the name `state` always refers to a complete file. A log that cannot
   allocate a segment is truncated at once, and continues in recycled ones. `/health` is 503, and `perkv_member_is_disk_full` raises
   `PerkvDiskFull`.
-- **Limit:** without free space, the state cannot outgrow its padding, as with hundreds of new holds. A copy-on-write file system, or
-  one without hard links, depends on the ballast.
+- **Second fix:** without free space, a few hundred new holds outgrew that padding, and meta stopped. A member on a full disk now reports the size of its
+  files. The leader rejects a new hold name with `ErrDiskFull` once the state would exceed three quarters of that size on itself, or on a member that
+  the quorum needs. Renewals and deletions of holds continue. An open snapshot without a hold ends with the GC retention.
+- **A second cause,** found by that fix's test: 32 concurrent callers filled the last two log segments between two checks for a truncation, 250 ms apart. The
+  record of a truncation needs space too, so the log stopped until space was freed. Each failure to allocate a segment now starts that check, on stores too.
+  Pacing the holds by their bytes was tried first, and failed: every sync takes a block of 4 KiB, however small its entries are.
+- **Limit:** the other quarter must hold what the leader cannot reject, such as new stores and fences. The leader learns of a full disk within about 2 s, and the padding
+  dates from the last checkpoint. A copy-on-write file system, or one without hard links, depends on the ballast.
 - **Cost:** two padded files instead of one exact one. A store without free space also checkpoints after each quarter of a segment.
-- **Test:** `TestMetaServesAndReportsWithoutFreeDiskSpace`.
+- **Test:** `TestMetaServesAndReportsWithoutFreeDiskSpace`. `TestMetaRejectsNewHoldsBeforeItsStateOutgrowsAFullMajority` fails without either later fix. The simulated disk had let every `WriteAt` extend its file, and now rejects that.

@@ -2149,6 +2149,7 @@ type ProbeMemberResponse struct {
 	IsCallerExcluded     bool                   `protobuf:"varint,8,opt,name=is_caller_excluded,json=isCallerExcluded,proto3" json:"is_caller_excluded,omitempty"`     // The caller was replaced, and a committed membership excludes it.
 	IsStarted            bool                   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`                            // The receiver has verified its disk and takes part in Raft.
 	DiskFault            string                 `protobuf:"bytes,10,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`                            // "slow", "full" or empty.
+	StateCapacity        uint64                 `protobuf:"varint,252,opt,name=state_capacity,json=stateCapacity,proto3" json:"state_capacity,omitempty"`              // While the disk is full, the largest state that needs no new blocks. Otherwise, or if it is unknown, 0.
 	HasJoinedRecently    bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"` // Idle clients may not know the receiver's address yet.
 	CertificateFault     string                 `protobuf:"bytes,270,opt,name=certificate_fault,json=certificateFault,proto3" json:"certificate_fault,omitempty"`      // Why the receiver has rejected its current certificate files.
 	HealthReport         *HealthReport          `protobuf:"bytes,280,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
@@ -2267,6 +2268,13 @@ func (x *ProbeMemberResponse) GetDiskFault() string {
 		return x.DiskFault
 	}
 	return ""
+}
+
+func (x *ProbeMemberResponse) GetStateCapacity() uint64 {
+	if x != nil {
+		return x.StateCapacity
+	}
+	return 0
 }
 
 func (x *ProbeMemberResponse) GetHasJoinedRecently() bool {
@@ -2725,7 +2733,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vleader_term\x18x \x01(\x04R\n" +
 	"leaderTerm\x12\x19\n" +
 	"\aaddress\x18\xfa\x01 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tvoter_ids\x18\xfb\x01 \x03(\x04R\bvoterIds\"\xb9\t\n" +
+	"\tvoter_ids\x18\xfb\x01 \x03(\x04R\bvoterIds\"\xe1\t\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -2740,7 +2748,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"is_started\x18\t \x01(\bR\tisStarted\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x18\n" +
-	" \x01(\tR\tdiskFault\x12.\n" +
+	" \x01(\tR\tdiskFault\x12&\n" +
+	"\x0estate_capacity\x18\xfc\x01 \x01(\x04R\rstateCapacity\x12.\n" +
 	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12,\n" +
 	"\x11certificate_fault\x18\x8e\x02 \x01(\tR\x10certificateFault\x12A\n" +
 	"\rhealth_report\x18\x98\x02 \x01(\v2\x1b.perkv.cluster.HealthReportR\fhealthReport\x12!\n" +

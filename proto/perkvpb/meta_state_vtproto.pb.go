@@ -858,6 +858,7 @@ func (m *ProbeMemberResponse) CloneVT() *ProbeMemberResponse {
 	r.IsCallerExcluded = m.IsCallerExcluded
 	r.IsStarted = m.IsStarted
 	r.DiskFault = m.DiskFault
+	r.StateCapacity = m.StateCapacity
 	r.HasJoinedRecently = m.HasJoinedRecently
 	r.CertificateFault = m.CertificateFault
 	r.HealthReport = m.HealthReport.CloneVT()
@@ -2617,6 +2618,9 @@ func (this *ProbeMemberResponse) EqualVT(that *ProbeMemberResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.StateCapacity != that.StateCapacity {
+		return false
 	}
 	if this.CertificateFault != that.CertificateFault {
 		return false
@@ -4973,6 +4977,13 @@ func (m *ProbeMemberResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.StateCapacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateCapacity))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.UnconfirmingStoreIds) > 0 {
 		var pksize2 int
 		for _, num := range m.UnconfirmingStoreIds {
@@ -6411,6 +6422,9 @@ func (m *ProbeMemberResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.StateCapacity != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateCapacity))
 	}
 	l = len(m.CertificateFault)
 	if l > 0 {
@@ -12308,6 +12322,25 @@ func (m *ProbeMemberResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmingStoreIds", wireType)
+			}
+		case 252:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateCapacity", wireType)
+			}
+			m.StateCapacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateCapacity |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 270:
 			if wireType != 2 {
@@ -18704,6 +18737,25 @@ func (m *ProbeMemberResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmingStoreIds", wireType)
+			}
+		case 252:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateCapacity", wireType)
+			}
+			m.StateCapacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateCapacity |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 270:
 			if wireType != 2 {

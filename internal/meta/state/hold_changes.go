@@ -24,6 +24,13 @@ func (s State) GetHoldFloor(name string) kv.Timestamp {
 	return 0
 }
 
+// IsGrownBy reports whether change would add a hold, or the record of a name, and remove neither.
+func (s State) IsGrownBy(change *pb.HoldChange) bool {
+	_, hasHold := s.findHold(change.Name)
+	_, hasRecord := s.findHoldChange(change.Name)
+	return !hasHold && (change.Hold != nil || !hasRecord)
+}
+
 // changeHold applies change, unless the hold has had a change with the same or a later request timestamp. That one is
 // the same call, a later call, or a concurrent call, which may count as later. change.FloorTs applies in either case.
 func (d Draft) changeHold(change *pb.HoldChange) error {

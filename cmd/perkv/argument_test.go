@@ -121,3 +121,18 @@ func TestEveryFlagRejectsAnAbsentValue(t *testing.T) {
 		}
 	}
 }
+
+// A drill in a shell that has such a variable would otherwise fence production.
+func TestFlagsThatSelectAnIrreversibleStepHaveNoVariable(t *testing.T) {
+	remaining := []string{"promote source-endpoints", "backup unregister", "recover plan lost-stores", "recover meta min-timestamp"}
+	for _, command := range mustNewParser(t).Model.Leaves(true) {
+		for _, flag := range command.Flags {
+			if index := slices.Index(remaining, command.Path()+" "+flag.Name); index >= 0 && len(flag.Envs) == 0 {
+				remaining = slices.Delete(remaining, index, index+1)
+			}
+		}
+	}
+	if len(remaining) > 0 {
+		t.Errorf("%q have a variable or are absent: expected flags without one", remaining)
+	}
+}

@@ -41,7 +41,7 @@ func (f *connectionFlags) runRangeRecovery(ctx context.Context, run func(context
 func printStep(description string) { fmt.Fprintf(os.Stderr, "%s.\n", description) }
 
 type recoverPlanCommand struct {
-	LostStores commaList `required:"" placeholder:"ID" help:"Ids of the stores whose disks are lost for good."`
+	LostStores commaList `required:"" env:"-" placeholder:"ID" help:"Ids of the stores whose disks are lost for good."`
 	Output     string    `required:"" env:"-" type:"path" placeholder:"FILE" help:"File for the plan."`
 	connectionFlags
 	outputFlags

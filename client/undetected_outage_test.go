@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -88,4 +89,32 @@ func TestExternalPrewriteLocksNoSecondaryDuringAnOutageOfItsPrimary(t *testing.T
 			})
 		})
 	}
+}
+
+// The coordinator's route of "q" is outdated, and names a store that keeps confirming another range.
+func TestExternalPrewriteLocksNoSecondaryDuringAnOutageOfAMovedPrimary(t *testing.T) {
+	runWithSingleReplicas(t, func(f *fixture, healthyKey []byte) {
+		getNodeID := func(key []byte) kv.NodeID {
+			nodeID, err := f.cluster.GetNodeID(f.ctx, f.findLeader(string(key)))
+			f.requireSuccess(err)
+			return nodeID
+		}
+		primaryKey := []byte("q")
+		firstID, secondID := getNodeID(primaryKey), getNodeID(healthyKey)
+		f.requireSuccess(f.cluster.MoveReplica(f.ctx, primaryKey, firstID, secondID))
+		frontEnd, err := connection.Open(f.ctx, f.cluster.GetHostNetwork("front-end"), nil, f.cluster.Endpoints)
+		f.requireSuccess(err)
+		defer frontEnd.Close()
+		healthyRoute, err := frontEnd.Router.LocateKey(f.ctx, healthyKey)
+		f.requireSuccess(err)
+		_, _, err = frontEnd.Coordinator.GetValue(f.ctx, kv.Timestamp(f.fetchTimestamp()), primaryKey)
+		f.requireSuccess(err)
+		f.requireSuccess(f.cluster.MoveReplica(f.ctx, primaryKey, secondID, firstID))
+		f.requireWritableDuringOutage(healthyKey, func() error {
+			prewrite := coordinator.Prewrite{StartTS: kv.Timestamp(f.fetchTimestamp()), PrimaryKey: primaryKey, LockTTL: 100 * time.Millisecond}
+			healthyRoute.RecordQuorumResponse()
+			_, err := frontEnd.Coordinator.PrewriteKeys(f.newDeadline(time.Second), prewrite, []*pb.Mutation{{Key: healthyKey}, {Key: primaryKey}})
+			return err
+		})
+	})
 }

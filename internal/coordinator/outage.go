@@ -72,7 +72,7 @@ func (c *Coordinator) waitForExternalRanges(ctx context.Context, prewrite Prewri
 		return removeUnknownCode(err)
 	}
 	isLocal := kv.ContainsKey(route.Range, mutations[0].Key) && kv.ContainsKey(route.Range, mutations[len(mutations)-1].Key)
-	if isLocal || !route.HasFailed() && c.isRecentlyConfirmed(route) {
+	if isLocal || !route.HasFailed() && route.HasRecentResponse(c.computeLockTTL(nil, 0, false, 0)) {
 		return nil
 	}
 	if err = c.WaitForLeader(ctx, route, prewrite.PrimaryKey); err == nil {

@@ -31,6 +31,13 @@ func (r *Route) RecordQuorumResponse() {
 	now := time.Now().UnixNano()
 	r.target.Load().quorumTime.advanceTo(now)
 	r.voterSetQuorumTime.advanceTo(now)
+	r.rangeQuorumTime.advanceTo(now)
+}
+
+// HasRecentResponse reports whether r itself has had a RecordQuorumResponse within maxAge. Unlike HasRecentQuorum, it does not rely on
+// the cached voters, which are outdated if the range has moved while it was idle.
+func (r *Route) HasRecentResponse(maxAge time.Duration) bool {
+	return time.Duration(time.Now().UnixNano()-r.rangeQuorumTime.Load()) < maxAge
 }
 
 // HasRecentQuorum reports whether both the leader's store and the voters' stores have had a RecordQuorumResponse within maxAge.

@@ -43,6 +43,7 @@ type Route struct {
 	isRefusing     atomic.Bool               // See recordPrewrite.
 	voters         atomic.Pointer[voterList] // Nil until a read has returned one.
 
+	rangeQuorumTime    quorumTime
 	voterSetQuorumTime *quorumTime // Never nil.
 
 	mutex       sync.Mutex

@@ -48,4 +48,7 @@ The fixes were removed in groups, and directed tests failed for each group. `Tes
 | The checks of the location, and the filling of gaps | 7 |
 | The stores' rejection of reads during a restore | 4 |
 
+A later repetition failed 3 seeds without the first row's checks, 2 without the second and third, and 6 without the fourth, but **none** without the last. A second defence had masked it: a restore now rejects a time at which its
+source held a marker. The test therefore also scans the target between two attempts, and 3 seeds then fail.
+
 It does not detect the removal of the end record or of the recorded task, which only the directed tests cover.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/objectstore"
@@ -286,7 +287,7 @@ func (r *disasterRun) runRestores() {
 			}
 		}
 		r.runAttempt(target, attempt)
-		time.Sleep(time.Duration(r.random.IntN(1500)) * time.Millisecond)
+		target.requireNoPartialRows(time.Duration(r.random.IntN(1500)) * time.Millisecond)
 	}
 	restoredTS := target.getStatus().Restore.AppliedTS
 	r.requireSnapshot(target, restoredTS)
@@ -305,6 +306,22 @@ func (r *disasterRun) runRestores() {
 		}
 		copied.Close()
 	}
+}
+
+// requireNoPartialRows returns after duration. Meanwhile, a restore that has not loaded all of its rows must show none.
+func (s *site) requireNoPartialRows(duration time.Duration) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), duration)
+	defer cancel()
+	if marker := s.readMarker(); marker != "" && !strings.Contains(marker, "stage=finishing") {
+		snapshot := openSnapshot(s.t, s.session.Client)
+		defer snapshot.Close()
+		for row, err := range snapshot.ScanRange(ctx, []byte("a"), nil, client.ScanOptions{Limit: 1}) {
+			if err == nil {
+				s.t.Errorf("the unfinished restore with marker=%q shows key=%q: expected no row", marker, row.Key)
+			}
+		}
+	}
+	<-ctx.Done()
 }
 
 func (s *site) readMarker() string {

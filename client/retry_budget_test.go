@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testtier"
+	"github.com/perkv/perkv/internal/transport"
 )
 
 // callStream starts calls at a fixed rate, whatever their results.
@@ -118,6 +119,44 @@ func readKey(ctx context.Context, c *client.Client, key []byte) error {
 		_, _, err = snapshot.GetValue(ctx, key)
 	}
 	return err
+}
+
+func TestBatchesOnALockedKeyDelayNoBatchInItsRange(t *testing.T) {
+	runWithLockedKey(t, func(f *fixture, lockedKey []byte) {
+		const interval = 10 * time.Millisecond
+		incrementKey := func(ctx context.Context, key []byte, index int) error {
+			_, err := f.client.ExecuteBatch(ctx, client.AddInt64(key, 1), client.SetValue(fmt.Appendf(nil, "%s/%d", key, index), nil))
+			return err
+		}
+		defer f.startCallStream(interval, time.Minute, func(ctx context.Context, index int) error { return incrementKey(ctx, lockedKey, index) }).stop()
+		time.Sleep(2 * time.Second)
+		for index := range 20 {
+			f.requireSuccess(incrementKey(f.newDeadline(100*time.Millisecond), fmt.Appendf(nil, "%s-%d", lockedKey, index), 0))
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+// A read that waits in the store counts against its client's limit.
+func TestReadsOfALockedKeyWaitInTheirClient(t *testing.T) {
+	runWithLockedKey(t, func(f *fixture, lockedKey []byte) {
+		const maxPendingCount = 4
+		var pendingCount atomic.Int64
+		f.cluster.Network.SetObserver(func(from, to string, frame simnet.FrameInfo) {
+			if frame.Method == transport.MethodGet && from == "client" {
+				pendingCount.Add(1)
+			} else if frame.Method == transport.MethodGet && to == "client" {
+				pendingCount.Add(-1)
+			}
+		})
+		defer f.startCallStream(20*time.Millisecond, time.Minute, func(ctx context.Context, _ int) error { return readKey(ctx, f.client, lockedKey) }).stop()
+		time.Sleep(3 * time.Second)
+		for range 10 {
+			if time.Sleep(110 * time.Millisecond); pendingCount.Load() > maxPendingCount {
+				f.Fatalf("pending_count=%d reads in the store: expected at most %d", pendingCount.Load(), maxPendingCount)
+			}
+		}
+	})
 }
 
 func TestReadsOfALockedKeyCauseNoRejectionOfOtherReads(t *testing.T) {

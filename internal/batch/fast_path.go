@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
 	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -235,6 +236,7 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 	}
 	a := s.newFastAttempt(request.Operations, busiestKey, isHot)
 	if a == nil && s.hasDelayedRange(request.Operations, busiestKey) {
+		s.connection.Coordinator.ProbeUnresponsiveRange(busiestKey)
 		return errStaleRoute
 	} else if a == nil {
 		return ErrFallback
@@ -268,6 +270,9 @@ func (s *Sender) sendFastAttempt(ctx context.Context, request *pb.ExecuteBatchRe
 	case IsStaleRoute(err):
 		return errStaleRoute
 	case err != nil && IsDelay(err):
+		if !isHot && kv.HasCode(err, pb.Code_CODE_KEY_LOCKED) { // The retries need the budget of that key, whose rank only a commit reports.
+			s.hotKeys.recordRank(reservation.HashKey(busiestKey), 1)
+		}
 		return routing.AttributeError(convertDelay(err), a.findFailedRoute())
 	}
 	if a.Priority == 0 { // A retry may have met the locks of an attempt whose reply was lost.

@@ -52,13 +52,40 @@ func (c *Coordinator) sendLeaderProbe(ctx context.Context, route *routing.Route,
 	startTime := time.Now()
 	c.router.StartTracedRoute(ctx, route, transport.MethodCheckStatus, &p.request, &p.response, func(err error) {
 		if err == nil {
-			route.RecordQuorumResponse()
-			c.getCommitProgress(route).probeDuration.Store(int64(time.Since(startTime)))
+			c.recordConfirmation(route, startTime)
 		}
 		p.err = err
 		close(p.done)
 	})
 	return p
+}
+
+// recordConfirmation follows the success of a probe of route that was sent at startTime.
+func (c *Coordinator) recordConfirmation(route *routing.Route, startTime time.Time) {
+	route.RecordQuorumResponse()
+	progress := c.getCommitProgress(route)
+	progress.probeDuration.Store(int64(time.Since(startTime)))
+	progress.updateTime.Store(time.Now().UnixNano())
+}
+
+// ProbeUnresponsiveRange starts a probe if one-phase commits to the range of key are overdue, unless one is in flight. They may only be
+// waiting for a busy key. No further commit is sent meanwhile, so nothing else would show that the other keys are served.
+func (c *Coordinator) ProbeUnresponsiveRange(key []byte) {
+	route := c.router.GetCachedRoute(key)
+	if route == nil || route.HasFailed() {
+		return
+	}
+	progress, startTime := c.getCommitProgress(route), time.Now()
+	if progress.isResponsive(c.computeLockTTL(route, 0, false, 0)) || progress.isProbing.Swap(true) {
+		return
+	}
+	request := &pb.CheckStatusRequest{PrimaryKey: bytes.Clone(key), StartTs: unusedStartTS}
+	c.router.StartRoute(route, transport.MethodCheckStatus, request, new(pb.CheckStatusResponse), func(err error) {
+		if err == nil {
+			c.recordConfirmation(route, startTime)
+		}
+		progress.isProbing.Store(false)
+	})
 }
 
 // getExpectedProbeDuration follows the last probe of route, even one that its caller has given up, and the load of the cluster. With a
@@ -101,7 +128,9 @@ func (c *Coordinator) ConfirmLeader(ctx context.Context, primaryKey []byte, issu
 	defer cancel()
 	request := &pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: issuedTS, ReadTs: issuedTS}
 	err = c.router.CallKey(callContext, primaryKey, transport.MethodCheckStatus, request, new(pb.CheckStatusResponse))
-	if err != nil && callContext.Err() != nil {
+	if err == nil {
+		c.getCommitProgress(route).updateTime.Store(time.Now().UnixNano())
+	} else if callContext.Err() != nil {
 		c.sendLeaderProbe(ctx, route, bytes.Clone(primaryKey), issuedTS) // It measures a leader that is only slow.
 	}
 	return err
@@ -115,10 +144,11 @@ func (c *Coordinator) isRecentlyConfirmed(route *routing.Route) bool {
 // commitProgress tracks the one-phase commits that are in flight to one range.
 type commitProgress struct {
 	pendingCount atomic.Int32
-	updateTime   atomic.Int64 // In Unix nanoseconds: the last response, or the first request after an idle period.
+	updateTime   atomic.Int64 // In Unix nanoseconds: the last response to one or to a probe, or the first request after an idle period.
 	blindWrites  blindWriteHistory
 
 	probeDuration atomic.Int64 // In nanoseconds, of the last probe that has succeeded.
+	isProbing     atomic.Bool  // See ProbeUnresponsiveRange.
 }
 
 func (p *commitProgress) isResponsive(lockTTL time.Duration) bool {

@@ -45,7 +45,7 @@ func (c *Coordinator) CanCommitOperations(route *routing.Route) bool {
 	return c.canCommitInOnePhase(route, c.computeLockTTL(route, 0, false, 0))
 }
 
-// WaitForCommitProgress returns once the leader of key has responded to this coordinator's one-phase commits again, or they have ended,
+// WaitForCommitProgress returns once the leader of key has responded to this coordinator's one-phase commits or a probe, or they have ended,
 // or its route has failed. It fails only if ctx ends first.
 func (c *Coordinator) WaitForCommitProgress(ctx context.Context, key []byte) error {
 	const pollsPerLockTTL = 8
@@ -55,6 +55,7 @@ func (c *Coordinator) WaitForCommitProgress(ctx context.Context, key []byte) err
 		if route == nil || route.HasFailed() || c.getCommitProgress(route).isResponsive(lockTTL) {
 			return nil
 		}
+		c.ProbeUnresponsiveRange(key)
 		if retry.Sleep(ctx, lockTTL/pollsPerLockTTL) != nil {
 			return retry.NewError(ctx, "wait for an unresponsive range", nil)
 		}

@@ -49,11 +49,38 @@ type statusLookup struct {
 	err    error
 }
 
-// statusTable coalesces concurrent look-ups of one transaction and remembers recent final outcomes.
+// statusTable coalesces concurrent look-ups of one transaction and remembers recent final outcomes and failures.
 type statusTable struct {
 	mutex    sync.Mutex
 	pending  map[transactionID]*statusLookup
 	outcomes map[transactionID]*pb.CheckStatusResponse
+	failures map[transactionID]error // Of the last look-up.
+}
+
+// finishLookup records the result of lookup, and wakes the callers that share it.
+func (t *statusTable) finishLookup(id transactionID, lookup *statusLookup) {
+	defer close(lookup.done)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.pending[id] == lookup {
+		delete(t.pending, id)
+	}
+	delete(t.failures, id)
+	switch {
+	case lookup.err != nil:
+		t.failures = addBoundedEntry(t.failures, id, lookup.err)
+	case isDecided(lookup.status):
+		t.outcomes = addBoundedEntry(t.outcomes, id, lookup.status)
+	}
+}
+
+// addBoundedEntry adds value to entries, or to a new map if that is nil or full.
+func addBoundedEntry[V any](entries map[transactionID]V, id transactionID, value V) map[transactionID]V {
+	if entries == nil || len(entries) >= maxCachedOutcomes {
+		entries = make(map[transactionID]V)
+	}
+	entries[id] = value
+	return entries
 }
 
 func isDecided(status *pb.CheckStatusResponse) bool {
@@ -85,12 +112,13 @@ func (l *statusLookup) isAnswerTo(query statusQuery) bool {
 	return !query.rollbackIfAbsent && l.query.readTS >= query.readTS && l.status.MinCommitTs > query.readTS
 }
 
-// getStatus asks the primary of lock, or shares the answer of another caller.
+// getStatus asks the primary of lock, or shares the answer of another caller. After a failure only one reader waits for the primary,
+// because the others would occupy the limits of the store and of their clients for the whole outage.
 func (s *store) getStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStatusResponse, error) {
 	table, id := &s.statuses, transactionID{lock.StartTS, string(lock.PrimaryKey), s.epochs.fenceTS.Load()}
 	query.rollbackIfAbsent = lock.GetRemainingTTL() < 0 && (!query.mayDeferExpiry || !lock.IsLeaderTimed || lock.GetAge() >= minAbsentPrimaryAge)
 	table.mutex.Lock()
-	outcome, shared := table.outcomes[id], table.pending[id]
+	outcome, shared, lastError := table.outcomes[id], table.pending[id], table.failures[id]
 	lookup := &statusLookup{query: query, done: make(chan struct{})}
 	if outcome == nil && shared == nil {
 		if table.pending == nil {
@@ -103,24 +131,16 @@ func (s *store) getStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStatusRe
 		return outcome, nil
 	}
 	if shared != nil {
+		if lastError != nil && query.readTS != 0 { // A writer would repeat its wait at once.
+			return nil, lastError
+		}
 		if <-shared.done; shared.isAnswerTo(query) {
 			return shared.status, shared.err
 		}
 	}
 
 	lookup.status, lookup.err = s.requestStatus(lock, query)
-	table.mutex.Lock()
-	if table.pending[id] == lookup {
-		delete(table.pending, id)
-	}
-	if isDecided(lookup.status) {
-		if table.outcomes == nil || len(table.outcomes) >= maxCachedOutcomes {
-			table.outcomes = make(map[transactionID]*pb.CheckStatusResponse)
-		}
-		table.outcomes[id] = lookup.status
-	}
-	table.mutex.Unlock()
-	close(lookup.done)
+	table.finishLookup(id, lookup)
 	return lookup.status, lookup.err
 }
 

@@ -141,7 +141,7 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	}
 	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch needs large values, or many contended keys.
 		var firstAttemptTS kv.Timestamp
-		if len(operations) > batch.MaxWaitingOperationCount && !request.IsLowPriority {
+		if len(operations) > batch.MaxQueuedKeyCount && !request.IsLowPriority {
 			firstAttemptTS = cmp.Or(request.Priority, request.BatchId)
 		}
 		return c.executeBatchLocally(ctx, request.Operations, firstAttemptTS)

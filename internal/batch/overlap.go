@@ -98,7 +98,7 @@ type overlapTable struct {
 // findLowestKey returns the lowest key of the set that operations overlap, or nil. It ends a set for whose lowest key isUsable
 // returns false, so that slow attempts form another.
 func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable func(key []byte) bool) []byte {
-	if len(operations) < MinOverlapKeyCount || len(operations) > MaxWaitingOperationCount || !t.hasLiveSet.Load() {
+	if len(operations) < MinOverlapKeyCount || !t.hasLiveSet.Load() {
 		return nil
 	}
 	now := time.Now()
@@ -182,7 +182,7 @@ type overlapAttempt struct {
 	contendedRanks     []uint32
 	hasManyCompetitors bool   // pb.ExecuteBatchResponse.HasManyCompetitors.
 	competingHomeKey   []byte // pb.ExecuteBatchResponse.CompetingOverlapHomeKey.
-	hasFailed          bool   // It timed out, or met a full queue.
+	hasFailed          bool   // It timed out, or met a full queue or many busy keys.
 	isCommitted        bool
 	sequence           uint32
 }
@@ -220,6 +220,10 @@ func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key [
 		}
 		t.uses[hash] = use
 	}
+	if len(attempt.operations) > MaxQueuedKeyCount && attempt.hasFailed {
+		// Two large batches share few of their keys. A set of only those would miss most further batches.
+		commonKeys, entityCount = listKeys(attempt.operations), MinOverlapKeyCount
+	}
 	hasManyHomes := attempt.hasManyCompetitors
 	if isAtOverlapHome && usedSet != nil { // The batches here would otherwise compete from the homes of their entities.
 		usedSet.multiEntityShare.recordSample(entityCount > 1)
@@ -241,6 +245,14 @@ func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key [
 		t.expiryTime = set.expiryTime
 		t.hasLiveSet.Store(true)
 	}
+}
+
+func listKeys(operations []*pb.BatchOperation) [][]byte {
+	keys := make([][]byte, len(operations))
+	for index, operation := range operations {
+		keys[index] = operation.Key
+	}
+	return keys
 }
 
 // joinKeys puts keys and their sets in one set, and returns it.
@@ -323,8 +335,8 @@ func (s *Sender) recordOverlap(
 	request *pb.ExecuteBatchRequest, homeKey []byte, duration time.Duration, response *pb.ExecuteBatchResponse, err error,
 ) {
 	isSlow := s.isSharingForced || duration > minSlowAttemptDuration+slowRoundTripCount*s.connection.Meta.GetRoundTripTime() ||
-		err != nil && kv.ConvertError(err).IsQueueFull
-	if count := len(request.Operations); count < MinOverlapKeyCount || count > MaxWaitingOperationCount || !isSlow && !IsOverlapHomeKey(homeKey) {
+		err != nil && (kv.ConvertError(err).IsQueueFull || response.IsOverlapping)
+	if len(request.Operations) < MinOverlapKeyCount || !isSlow && !IsOverlapHomeKey(homeKey) {
 		return
 	}
 	attempt := overlapAttempt{

@@ -16,9 +16,9 @@ import (
 // Limits of a batch that a store coordinates. A client evaluates a larger one in a transaction of its own.
 const (
 	MaxOperationCount = 1024
-	// MaxWaitingOperationCount bounds the batches that wait at a home for many busy keys, or use an overlap home. A larger one then
-	// continues as a transaction, whose reservations have a lease.
-	MaxWaitingOperationCount = 256
+	// MaxQueuedKeyCount bounds the batches that wait at an ordinary home for many busy keys. A larger one goes to an overlap home
+	// instead. If it loses there too, it continues as a transaction, whose reservations have a lease.
+	MaxQueuedKeyCount = 64
 	// MaxSize bounds each of the operations, the values that one range returns, and the results.
 	MaxSize = 1 << 20
 )

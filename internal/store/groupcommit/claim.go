@@ -229,6 +229,7 @@ func (h *home) limitBusyKeys(m *member, reads []*pb.ReservedKey, d *departure) {
 	if m.busyKeyCount > maxBusyKeyCount && !m.hasLeft && !m.isInGroup && h.leader != m {
 		m.setFailure(m.newContentionError(errKeyBusy))
 		h.detachMember(m, h.Ranks.GetRank(h.hash), d)
+		m.response.IsOverlapping = true
 	}
 }
 

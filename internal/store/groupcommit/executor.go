@@ -12,7 +12,7 @@
 //  5. A batch waits only for older batches and for running groups, so homes do not deadlock and the oldest batch commits.
 //     It queues for its busy keys in parallel, and a home yields to it every key that is not in its running group.
 //     A batch of over maxQueuedKeyCount keys relies on timers instead, and continues as a transaction if it keeps losing.
-//     One of over batch.MaxWaitingOperationCount operations does so as soon as many of its keys are busy.
+//     It leaves any home but an overlap home as soon as many of its keys are busy.
 //  6. A batch that cannot write a key stays outside the groups once its store has met that failure, and a refusal of a
 //     group is not the result of its other batches.
 package groupcommit

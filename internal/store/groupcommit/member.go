@@ -111,7 +111,7 @@ func (m *member) isLarge() bool { return len(m.Keys) > reservation.MaxSmallKeyCo
 
 // isOversized reports whether m leaves its home instead of waiting for many keys.
 func (m *member) isOversized() bool {
-	return len(m.request.Operations) > batch.MaxWaitingOperationCount
+	return len(m.Keys) > maxQueuedKeyCount && !batch.IsOverlapHomeKey(m.request.SharedHomeKey)
 }
 
 // usesBulkRequests is false after a loss at an overlap home. A request that its members share then needs the priority of the
@@ -132,7 +132,7 @@ func (m *member) newTimeoutError(cause error) *pb.Error {
 		m.request.BatchId, m.abortCount, cause)
 }
 
-// newContentionError makes the client run m as a transaction.
+// newContentionError makes the client send m to an overlap home, or run it as a transaction.
 func (m *member) newContentionError(cause error) *pb.Error {
 	return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch_id=%d has too many contended keys for a group: %v", m.request.BatchId, cause)
 }

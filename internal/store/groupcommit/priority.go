@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
 	"github.com/perkv/perkv/internal/routing"
@@ -20,7 +21,7 @@ const maxBypassCount = 3
 
 // maxQueuedKeyCount bounds the keys for which one batch waits in separate requests. Each such key costs several messages
 // for each competing batch, so a larger batch waits in one request for each range, and sends no priority updates.
-const maxQueuedKeyCount = 64
+const maxQueuedKeyCount = batch.MaxQueuedKeyCount
 
 // RequestYield calls YieldClaim on the leader of request.HomeKey, in the background.
 func (e *Executor) RequestYield(request *pb.YieldClaimRequest) {

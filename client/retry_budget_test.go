@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -82,6 +83,38 @@ func TestHotKeyRecoversForCallersThatCancel(t *testing.T) {
 		f.occupyQueuedKey()
 		time.Sleep(time.Second)
 		f.requireSuccessRate(stream, interval)
+	})
+}
+
+func TestBatchThatItsBudgetRejectsReportsAnOverload(t *testing.T) {
+	testtier.RequireIntegration(t)
+	runWithDefaults(t, func(f *fixture) {
+		f.makeQueuedKeyHot()
+		f.lockKeysForAMinute("q", "q")
+		var overloadCount atomic.Int64
+		defer f.startCallStream(10*time.Millisecond, time.Minute, func(ctx context.Context, index int) error {
+			ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+			defer cancel()
+			_, err := f.client.ExecuteBatch(ctx, newQueuedTransfer(fmt.Sprint(index))...)
+			if errors.Is(err, client.ErrOverloaded) {
+				overloadCount.Add(1)
+			} else if err != nil && ctx.Err() == nil {
+				f.Errorf("a batch failed before its deadline with %v: expected ErrOverloaded", err)
+			}
+			return err
+		}).stop()
+		if time.Sleep(3 * time.Second); overloadCount.Load() == 0 {
+			f.Error("overload_count=0: expected the budget to reject some batches")
+		}
+	})
+}
+
+func TestCloseEndsABatchThatWaitsForALeader(t *testing.T) {
+	runWithSingleReplicas(t, func(f *fixture, _ []byte) {
+		f.findLeader("q").Kill()
+		defer time.AfterFunc(time.Second, func() { _ = f.client.Close() }).Stop()
+		_, err := f.client.ExecuteBatch(f.newDeadline(time.Minute), client.AddInt64([]byte("q/other"), 1))
+		f.requireError(err, client.ErrClosed)
 	})
 }
 

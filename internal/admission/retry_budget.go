@@ -34,12 +34,14 @@ type RetryScope struct {
 // isOverloadScope is false for a range, which mostly fails while it has no leader.
 func (s RetryScope) isOverloadScope() bool { return s.RangeID == 0 }
 
-// retryBudgetTable holds a token bucket for each scope with failing calls. Each retry takes a token, and only successful retries add
+// retryBudgetTable holds a token bucket for each scope with failing calls. Each retry takes a token, and only successes add
 // tokens, so the retries of any number of clients are proportional to their successes, apart from the probes. Only a failure consumes
 // a token: a call that ends or waits elsewhere gives it back, or an idle scope's budget could stay empty. The zero value is ready,
 // and it is safe for concurrent use.
 type retryBudgetTable struct {
 	overloadWaiterCount atomic.Int64 // Of all budgets with isOverloadScope.
+	// rangeWaiterCounts has the waiters of the budgets of whole ranges, by a hash of the range id.
+	rangeWaiterCounts [1024]atomic.Int32
 
 	mutex   sync.Mutex
 	budgets map[RetryScope]*retryBudget
@@ -70,6 +72,25 @@ func (b *retryBudgetTable) hasWaiters(scope RetryScope) bool {
 	defer b.mutex.Unlock()
 	budget := b.budgets[scope]
 	return budget != nil && budget.waiters.Len() > 0
+}
+
+func (b *retryBudgetTable) getRangeWaiterCount(rangeID kv.RangeID) *atomic.Int32 {
+	return &b.rangeWaiterCounts[rangeID%kv.RangeID(len(b.rangeWaiterCounts))]
+}
+
+// RecordRangeSuccess lets any request that the range with rangeID has served pay for the retries that have found no leader there. The
+// retries that hold its tokens may be waiting for a lock by now. Without waiters, it costs one atomic load.
+func (l *Limiter) RecordRangeSuccess(rangeID kv.RangeID) {
+	b := &l.retryBudgets
+	if b.getRangeWaiterCount(rangeID).Load() == 0 {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if budget := b.budgets[RetryScope{RangeID: rangeID}]; budget != nil {
+		budget.tokenCount = min(budget.tokenCount+successTokenCount, maxTokenCount)
+		b.grantRetries(budget)
+	}
 }
 
 // selectBudget ends the call's previous attempt, if any, which has failed. It selects the budget of the next one.
@@ -108,6 +129,9 @@ func (a *retryAccount) waitForToken(ctx context.Context, maxWaiterCount int, onW
 		if budget.scope.isOverloadScope() {
 			b.overloadWaiterCount.Add(1)
 			defer b.overloadWaiterCount.Add(-1)
+		} else if budget.scope.Key == "" {
+			b.getRangeWaiterCount(budget.scope.RangeID).Add(1)
+			defer b.getRangeWaiterCount(budget.scope.RangeID).Add(-1)
 		}
 		onWait()
 		select {

@@ -24,7 +24,8 @@ func (c *Coordinator) WaitForRange(ctx context.Context, readTS kv.Timestamp, key
 }
 
 // WaitForLeader returns once a quorum has confirmed a leader for the range of key. It locks nothing, and no store rejects it for
-// overload. A bounded number of callers retry for each range, and the others wait for them. It fails only if ctx ends first.
+// overload. A bounded number of callers retry for each range, and the others wait for them. It fails if ctx ends first, or
+// with an error that no retry cures.
 func (c *Coordinator) WaitForLeader(ctx context.Context, route *routing.Route, key []byte) error {
 	hadFailed := route.HasFailed()
 	err := c.dryRunRanges.runWithSlot(ctx, route.Range.RangeId, maxDryRunsPerRange, func() error {
@@ -34,7 +35,7 @@ func (c *Coordinator) WaitForLeader(ctx context.Context, route *routing.Route, k
 		request := &pb.CheckStatusRequest{PrimaryKey: key, StartTs: unusedStartTS}
 		return c.router.CallKey(ctx, key, transport.MethodCheckStatus, request, &pb.CheckStatusResponse{})
 	})
-	if ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && routing.IsTransient(err) {
 		return nil
 	}
 	return err

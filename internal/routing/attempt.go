@@ -132,6 +132,7 @@ func (r *Router) recordResult(route *Route, target *node, err error) error {
 		if route.awaitsPacedRefresh.Load() {
 			route.awaitsPacedRefresh.Store(false)
 		}
+		r.Limiter.RecordRangeSuccess(route.Range.RangeId)
 		return nil
 	}
 	if errors.Is(err, transport.ErrSendQueueFull) { // Sending the request to a follower would only load the link.

@@ -158,8 +158,8 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 			}
 			if !call.isSheddable() {
 				_ = retry.Sleep(ctx, next.Delay) // The end of ctx is reported below.
-			} else if !gate.AdmitRetry(ctx, next) {
-				return cause
+			} else if err := gate.AdmitRetry(ctx, next); err != nil {
+				return err
 			}
 			retry.ResetResponse(call.Response)
 		}

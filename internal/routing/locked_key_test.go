@@ -19,25 +19,59 @@ func TestKeyWithAnUnavailablePrimaryDelaysNoRetryInItsRange(t *testing.T) {
 		if _ = f.router.recordResult(route, route.target.Load(), failure); route.HasFailed() {
 			f.t.Fatal("the route has failed: expected it to keep its leader")
 		}
-		ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
-		var calls sync.WaitGroup
-		defer calls.Wait()
-		defer cancel()
-		for range 100 {
-			calls.Go(func() {
-				gate := f.router.NewRetryGate()
-				defer gate.Close(ctx)
-				for ctx.Err() == nil && gate.AdmitRetry(ctx, Retry{Cause: failure, Delay: time.Millisecond, Key: lockedKey}) {
-					time.Sleep(time.Second)
-				}
-			})
-		}
+		defer f.startBlockedRetries(100, Retry{Cause: failure, Delay: time.Millisecond, Key: lockedKey})()
 		time.Sleep(2 * time.Second)
-		gate, startTime := f.router.NewRetryGate(), time.Now()
-		defer gate.Close(ctx)
-		isAdmitted := gate.AdmitRetry(ctx, Retry{Cause: failure, Delay: time.Millisecond, Key: otherKey})
-		if duration := time.Since(startTime); !isAdmitted || duration > time.Millisecond {
-			f.t.Errorf("a retry for another key has is_admitted=%t after %v: expected only its backoff", isAdmitted, duration)
-		}
+		f.requireRetryWithin(time.Millisecond, Retry{Cause: failure, Delay: time.Millisecond, Key: otherKey})
 	})
+}
+
+func TestRetriesThatBlockAfterAFailoverDelayNoOtherRetry(t *testing.T) {
+	runWithRouter(t, newRanges(1, 1, 1, 2, 3), func(f *fixture) {
+		const blockedCount = 40
+		f.readKeys(1, time.Minute)
+		next := Retry{Cause: kv.NewError(pb.Code_CODE_NOT_LEADER, "no leader"), Delay: time.Millisecond, Key: []byte(formatKey(0))}
+		route := f.router.GetCachedRoute(next.Key)
+		route.skipTarget(route.target.Load())
+		defer f.startBlockedRetries(blockedCount, next)()
+		time.Sleep(10 * time.Millisecond)
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		reads.Go(func() {
+			for range blockedCount {
+				time.Sleep(2 * time.Millisecond)
+				f.readKeys(1, time.Minute)
+			}
+		})
+		f.requireRetryWithin(500*time.Millisecond, next)
+	})
+}
+
+// startBlockedRetries starts callCount calls that repeat next, with attempts of a second.
+func (f *fixture) startBlockedRetries(callCount int, next Retry) (stopCalls func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var calls sync.WaitGroup
+	for range callCount {
+		calls.Go(func() {
+			gate := f.router.NewRetryGate()
+			defer gate.Close(ctx)
+			for ctx.Err() == nil && gate.AdmitRetry(ctx, next) == nil {
+				time.Sleep(time.Second)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		calls.Wait()
+	}
+}
+
+func (f *fixture) requireRetryWithin(maxDuration time.Duration, next Retry) {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
+	defer cancel()
+	gate, startTime := f.router.NewRetryGate(), time.Now()
+	defer gate.Close(ctx)
+	if err := gate.AdmitRetry(ctx, next); err != nil || time.Since(startTime) > maxDuration {
+		f.t.Errorf("a retry has err=%v after %v: expected its start within %v", err, time.Since(startTime), maxDuration)
+	}
 }

@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/perkv/perkv/internal/admission"
@@ -48,19 +49,26 @@ type RetryGate struct {
 // NewRetryGate returns a RetryGate, which the caller must close.
 func (r *Router) NewRetryGate() RetryGate { return RetryGate{r, r.Limiter.NewRetryGate()} }
 
-// AdmitRetry waits until the request may be repeated or ctx ends. It returns false if the call must fail with next.Cause.
-func (g *RetryGate) AdmitRetry(ctx context.Context, next Retry) bool {
+// AdmitRetry waits until the request may be repeated or ctx ends. Its error has CODE_OVERLOADED, and ends the call.
+func (g *RetryGate) AdmitRetry(ctx context.Context, next Retry) error {
 	failure := classifyFailure(next.Cause)
 	if admission.IsLowPriority(ctx) {
 		if failure != admission.FailureDelay && g.router.lowPriorityBudget.Wait(ctx) != nil {
-			return false
+			return next.Cause
 		}
 		_ = retry.Sleep(ctx, next.Delay) // The next attempt reports the end of ctx.
-		return true
+		return nil
 	}
-	return next.Delay == 0 || g.gate.AdmitRetry(ctx, admission.Retry{
+	isAdmitted := next.Delay == 0 || g.gate.AdmitRetry(ctx, admission.Retry{
 		Failure: failure, Scope: g.selectScope(next, failure), Delay: next.Delay, HoldsKeys: ctx.Value(outageTimeoutKey{}) != nil,
 	})
+	switch {
+	case isAdmitted:
+		return nil
+	case failure == admission.FailureDelay:
+		return fmt.Errorf("%w: last failure: %v", errScopeOverloaded, next.Cause)
+	}
+	return next.Cause
 }
 
 // HasOverloadedScope reports whether AdmitFirstAttempt may wait.

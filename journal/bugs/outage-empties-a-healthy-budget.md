@@ -13,8 +13,9 @@
   | Reads that waited for the primary's status counted as the store's load. | They are exempt, up to half of the limit on pending requests. |
   | Those reads also filled their client's limit. | After a look-up has failed, one read waits for the next. The others fail at once, and wait for their key's budget. |
   | A commit that waited for the locked key made its whole range count as unresponsive. No other commit was then sent that could have shown otherwise. | A probe of the leader ends that state. The client also learns from `errHotKeyBusy` that the key is hot. |
+  | After a failover of the healthy range, the blocked reads took its tokens and waited for the lock again. Other reads took up to 8 s. | Any success in a range pays for the retries that wait for it. |
 
 - **Cost:** delays of many different keys in a range with a leader are paced only by the client's limit and the backoff. A store of the release names no key, so its clients still change their route.
   A busy client now keeps sending commits to a range that confirms its leader while its disks hang, as an idle client always did.
 - **Tests:** `TestBatchesThatWaitForAnOutageHoldNoTokenOfAHotKey`, `TestKeyWithAnUnavailablePrimaryDelaysNoRetryInItsRange`, `TestBatchesOnALockedKeyDelayNoBatchInItsRange`,
-  `TestReadsOfALockedKeyWaitInTheirClient` and `TestReadsOfALockedKeyCauseNoRejectionOfOtherReads`.
+  `TestRetriesThatBlockAfterAFailoverDelayNoOtherRetry`, `TestReadsOfALockedKeyWaitInTheirClient` and `TestReadsOfALockedKeyCauseNoRejectionOfOtherReads`.

@@ -13,6 +13,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/objectstore"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -51,6 +52,15 @@ func (o *Options) raisePromotionEpoch(ctx context.Context, session *admin.Sessio
 	}
 	replacedIDs = append(replacedIDs[max(len(replacedIDs)+1-kv.MaxReplacedClusterCount, 0):], sourceID)
 	return epoch + 1, o.callMeta(ctx, session, transport.MethodRecordLineage, &pb.Lineage{PromotionEpoch: epoch + 1, ReplacedClusterIds: replacedIDs})
+}
+
+// recordTimestampBand gives the cluster with the marker m another band than its source has. That must precede the safe point of
+// stageFinishing, so that every valid cursor of the cluster lies in the band.
+func (o *Options) recordTimestampBand(ctx context.Context, session *admin.Session, m *marker) error {
+	if m.stage == stageFinishing || !version.DecodePair(session.Meta.GetCluster().ClusterVersion).Active.Includes(version.TimestampBands) {
+		return nil
+	}
+	return o.callMeta(ctx, session, transport.MethodRecordLineage, &pb.Lineage{TimestampBand: kv.GetSuccessorBand(m.baseTS)})
 }
 
 // fenceSource makes source reject every write. It returns a timestamp above its last commit.

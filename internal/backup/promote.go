@@ -90,6 +90,9 @@ func PromoteStandby(ctx context.Context, session *admin.Session, options Promoti
 		} else if err != nil {
 			return promotion, err
 		}
+		if err := options.recordTimestampBand(ctx, session, current); err != nil {
+			return promotion, err
+		}
 	}
 	if promotion.Epoch, err = options.raisePromotionEpoch(ctx, session, sourceID); err != nil {
 		return promotion, err

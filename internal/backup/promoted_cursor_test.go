@@ -89,18 +89,21 @@ func requireOwnCursors(source, successor *site) {
 func TestEachSuccessorAcceptsOnlyItsOwnCursors(t *testing.T) {
 	testtier.RequireIntegration(t)
 	runFixture(t, testcluster.Config{}, func(f *fixture) {
-		f.createStoppedBackup()
-		restored := startSite(f.t, testcluster.Config{})
-		_, err := f.restoreInto(f.t.Context(), restored, 0, backup.Options{})
-		requireSuccess(f.t, err)
-		requireOwnCursors(f.source, restored)
-		for range 3 {
-			running := f.startBackup()
-			standby, _ := f.startStandby(testcluster.Config{})
-			standby.promoteStandby()
-			running.killProcess()
-			requireOwnCursors(f.source, standby)
-			f.source, f.store = standby, faultstore.NewStore()
+		original := f.source
+		for _, isPromotion := range []bool{false, false, true, true, false} {
+			var successor *site
+			if running := f.startBackup(); isPromotion {
+				successor, _ = f.startStandby(testcluster.Config{})
+				successor.promoteStandby()
+				running.killProcess()
+			} else {
+				requireSuccess(f.t, running.stopProcess())
+				successor = startSite(f.t, testcluster.Config{})
+				_, err := f.restoreInto(f.t.Context(), successor, 0, backup.Options{})
+				requireSuccess(f.t, err)
+			}
+			requireOwnCursors(f.source, successor)
+			f.source, f.store = successor, faultstore.NewStore()
 		}
 		for _, n := range f.source.ListNodes() {
 			n.CutPower(0)
@@ -108,6 +111,6 @@ func TestEachSuccessorAcceptsOnlyItsOwnCursors(t *testing.T) {
 		for _, n := range f.source.ListNodes() {
 			requireSuccess(f.t, n.Start())
 		}
-		requireOwnCursors(restored, f.source)
+		requireOwnCursors(original, f.source)
 	})
 }

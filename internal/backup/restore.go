@@ -267,11 +267,8 @@ func (j *restoreJob) finishRestore(ctx context.Context) error {
 	if j.marker.appliedTS != j.task.targetTS {
 		return fmt.Errorf("the replay has ended at %s: expected %s", FormatTimestamp(j.marker.appliedTS), FormatTimestamp(j.task.targetTS))
 	}
-	// The band must precede the safe point, which the next stage records.
-	if j.marker.stage != stageFinishing && version.DecodePair(j.session.Meta.GetCluster().ClusterVersion).Active.Includes(version.TimestampBands) {
-		if err := j.callMeta(ctx, j.session, transport.MethodRecordLineage, &pb.Lineage{TimestampBand: kv.RestoredBand}); err != nil {
-			return err
-		}
+	if err := j.recordTimestampBand(ctx, j.session, &j.marker); err != nil {
+		return err
 	}
 	if err := j.enterStage(ctx, stageFinishing); err != nil {
 		return err

@@ -9,16 +9,25 @@ type TimestampBand = uint32
 const (
 	// OriginalBand is that of a cluster that has replaced none, or has done so before cluster version 3.
 	OriginalBand TimestampBand = 0
-	// RestoredBand is that of a cluster that a restore has loaded.
-	RestoredBand TimestampBand = 3
+	// MaxBand is the highest band.
+	MaxBand TimestampBand = 3
 
 	bandBits    = LogicalBits - 2
 	bandSize    = 1 << bandBits
 	counterMask = 1<<LogicalBits - 1
 )
 
-// GetPromotedBand returns the band of a cluster with promotionEpoch. It differs from the previous epoch's, and from both constants.
-func GetPromotedBand(promotionEpoch uint32) TimestampBand { return 2 - promotionEpoch%2 }
+// GetSuccessorBand returns the band for a cluster whose data begins with the snapshot at sourceTS of another. It differs from those of
+// the two preceding clusters. A converted time shows no band, and selects the one that the fewest clusters have.
+func GetSuccessorBand(sourceTS Timestamp) TimestampBand {
+	if isConvertedTime(sourceTS) {
+		return MaxBand
+	}
+	return GetTimestampBand(sourceTS)%MaxBand + 1
+}
+
+// isConvertedTime reports whether ts is the first timestamp of a millisecond, or its predecessor. No oracle with a band issues it.
+func isConvertedTime(ts Timestamp) bool { return ts&counterMask == 0 || ts&counterMask == counterMask }
 
 // GetTimestampBand returns the band that contains ts.
 func GetTimestampBand(ts Timestamp) TimestampBand { return TimestampBand(ts & counterMask >> bandBits) }
@@ -39,5 +48,5 @@ func AlignTimestamp(ts Timestamp, band TimestampBand, count uint32) Timestamp {
 // IsForeignTimestamp reports whether an oracle with another band than band has issued ts. A converted time, or its predecessor, belongs
 // to every cluster.
 func IsForeignTimestamp(ts Timestamp, band TimestampBand) bool {
-	return GetTimestampBand(ts) != band && ts&counterMask != 0 && ts&counterMask != counterMask
+	return GetTimestampBand(ts) != band && !isConvertedTime(ts)
 }

@@ -49,6 +49,8 @@ func (l *leader) recordLineage(ctx context.Context, request *pb.Lineage, _ *pb.E
 		return newRejection("a promotion needs a finalized upgrade: upgrade every node, and then run `perkv upgrade finalize`")
 	case len(request.ReplacedClusterIds) > kv.MaxReplacedClusterCount:
 		return newRejection("replaced_cluster_ids has %d ids: expected at most %d", len(request.ReplacedClusterIds), kv.MaxReplacedClusterCount)
+	case request.TimestampBand > kv.MaxBand, request.TimestampBand != kv.OriginalBand && !current.IsActive(version.TimestampBands):
+		return newRejection("timestamp_band=%d: expected at most %d, in a finalized cluster", request.TimestampBand, kv.MaxBand)
 	case request.SuccessorClusterId == current.Genesis.ClusterId || slices.Contains(request.ReplacedClusterIds, current.Genesis.ClusterId):
 		return newRejection("cluster %016x cannot replace itself", current.Genesis.ClusterId)
 	}

@@ -23,6 +23,8 @@
 
   Two kinds of cursor are computed, and needed care. The end of a shortened interval is moved into the band. The gateway's cursor inside a large commit is the commit timestamp minus 1, which would have looked like a
   converted time, so an oracle skips the first counter of its band.
+- **Wrong first version:** every restore took one constant band, and a promotion chose by its epoch. A model-run review restored a restored cluster, whose cursor was then accepted. Both now take the band after that of their base's
+  timestamp. A single backup at a converted time shows none, and its manifest cannot gain a field without failing the previous release's checksum. Its copy takes band 3, which only every third generation has.
 - **Two standbys** that are promoted without a fence share an epoch and a band. No fix exists: they share only the backup's storage, which a promotion must not depend on, so they have the same state, and any rule
   gives both the same value, or different ones only by chance. The epoch decides nothing: clients compare cluster ids, and never change their cluster. Each standby rejects the cursors of the source.
 - **Cost:** an optional field in the response with changes, and one in meta's state. An oracle has 65,000 timestamps a millisecond instead of 262,000. The promotion or restore must follow the finalization, and the consumer needs the new Go client.

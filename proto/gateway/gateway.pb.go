@@ -2107,7 +2107,7 @@ type DeleteHoldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The read_ts of a GetValues that follows the last call about this hold. A hold that has changed since is kept. It is required
-	// if the name has been deleted without it and created again, because the request may then be a delayed copy.
+	// if the hold was created after a DeleteHold of its name without it, because the request may then be a delayed copy.
 	RequestTs     uint64 `protobuf:"varint,2,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1476,7 +1476,7 @@ type Lineage struct {
 	PromotionEpoch     uint32                 `protobuf:"varint,1,opt,name=promotion_epoch,json=promotionEpoch,proto3" json:"promotion_epoch,omitempty"`                       // Raised by each promotion.
 	ReplacedClusterIds []uint64               `protobuf:"fixed64,2,rep,packed,name=replaced_cluster_ids,json=replacedClusterIds,proto3" json:"replaced_cluster_ids,omitempty"` // The sources of the last promotions, oldest first.
 	SuccessorClusterId uint64                 `protobuf:"fixed64,3,opt,name=successor_cluster_id,json=successorClusterId,proto3" json:"successor_cluster_id,omitempty"`        // Not 0 once a promotion has begun to fence this cluster.
-	TimestampBand      uint32                 `protobuf:"varint,315,opt,name=timestamp_band,json=timestampBand,proto3" json:"timestamp_band,omitempty"`                        // The kv.TimestampBand of the oracle. A request can select only that of a restored cluster.
+	TimestampBand      uint32                 `protobuf:"varint,315,opt,name=timestamp_band,json=timestampBand,proto3" json:"timestamp_band,omitempty"`                        // The kv.TimestampBand of the oracle. In a request, 0 keeps it.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }

@@ -43,8 +43,8 @@ func (s State) checkHoldDeletion(change *pb.HoldChange, isHeld, hasEarlierDeleti
 	case callerTS > change.RequestTs:
 		return kv.NewError(pb.Code_CODE_FUTURE_TIMESTAMP, "request_ts=%d is ahead of the oracle: %s", callerTS, remedy)
 	case isHeld && callerTS == 0 && hasEarlierDeletion:
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "the hold %.64q was deleted and created again, so this DeleteHold may be a "+
-			"delayed copy of the earlier one, and has no effect: %s, or use each name once", change.Name, remedy)
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "the hold %.64q was created after an earlier DeleteHold of its name, so this "+
+			"request may be a delayed copy of that one, and has no effect: %s, or use each name once", change.Name, remedy)
 	case isHeld && callerTS != 0 && callerTS <= s.getHoldRequestTS(change.Name):
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "the hold %.64q has changed since request_ts=%d, so it is not deleted: %s",
 			change.Name, callerTS, remedy)

@@ -60,6 +60,8 @@ The rare losses thus need hundreds to thousands of seeds. A clean run of a few t
 | [A move suspended a second restarted voter](bugs/promotion-suspends-a-restarted-voter.md) | Fixed |
 | [One old witness confirmed two old meta members](bugs/old-witness-confirms-old-members.md), which lost a hold | Fixed without zones |
 | [A missed split blocks an election](bugs/missed-split-blocks-an-election.md) | Fixed |
+| [Voters miss a split and leave the left range](bugs/voter-misses-a-split-and-loses-its-parent.md) | Fixed |
+| [A lost leader sends a snapshot](bugs/lost-leader-sends-a-snapshot.md), with a kind that was written for it | Fixed |
 | [A new voter waits for a stopped store](bugs/new-voter-awaits-a-stopped-store.md) | Open |
 
 About 7,900 schedules ran on 3 cores while the fixes landed. The last 1,100 found the old witness, so further runs may find more. 15 repeats of the 36 seeds of CI passed. No run of an hour has been made.

@@ -116,7 +116,7 @@ func (h *Host) servePosition(ctx context.Context, request *pb.RaftPositionReques
 		return h.recordOwnPosition(ctx, request.RequiredPosition)
 	}
 	if len(request.PromisedTerms) > 0 {
-		ends, err := h.promiseTerms(ctx, p, request.PromisedTerms)
+		ends, err := h.promiseTerms(ctx, p, request)
 		reply.LogEnds, reply.ReceiverPosition = ends, h.GetPosition()
 		return err
 	}

@@ -28,31 +28,38 @@ import (
 //  3. In a large group, a promise counts only from a voter that knows the group as large. No other reports an unfinished comparison.
 //  4. If that voter awaits a peer, its promise counts for no newer voters than it has applied. The peer may be one of those, and the voter
 //     then reports no unfinished comparison either.
+//  5. Beside a lost voter alone, a voter without a replica creates an uninitialized one for its promise. It would otherwise accept a
+//     snapshot or a split in an earlier term, and no leader may exist that could give it a replica first.
 
 // maxPromisedTerm leaves room for later terms, as the bound on the term of a snapshot does.
 const maxPromisedTerm = math.MaxInt64 - 1
 
-// promiseRequests holds the terms, by group id, that the next call asks one peer to promise.
+// promiseRequests holds what the next call asks one peer to promise. Its maps have group ids as keys.
 type promiseRequests struct {
-	mutex sync.Mutex
-	terms map[uint64]uint64
+	mutex      sync.Mutex
+	terms      map[uint64]uint64
+	replicaIDs map[uint64]kv.ReplicaID // For RaftPositionRequest.MissingReplicaIds.
 }
 
-func (r *promiseRequests) addTerm(groupID, term uint64) {
+// addTerm requests a promise of term. If missingReplicaID is not 0, a peer without a replica creates that one.
+func (r *promiseRequests) addTerm(groupID, term uint64, missingReplicaID kv.ReplicaID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.terms == nil {
-		r.terms = map[uint64]uint64{}
+		r.terms, r.replicaIDs = map[uint64]uint64{}, map[uint64]kv.ReplicaID{}
 	}
 	r.terms[groupID] = term
+	if missingReplicaID != 0 {
+		r.replicaIDs[groupID] = missingReplicaID
+	}
 }
 
-func (r *promiseRequests) takeTerms() map[uint64]uint64 {
+func (r *promiseRequests) takeTerms() (map[uint64]uint64, map[uint64]kv.ReplicaID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	terms := r.terms
-	r.terms = nil
-	return terms
+	terms, replicaIDs := r.terms, r.replicaIDs
+	r.terms, r.replicaIDs = nil, nil
+	return terms, replicaIDs
 }
 
 // lacksPromises reports whether invariant 1 suspends the replica. Any goroutine may call it.
@@ -92,8 +99,7 @@ func (g *Group) WaivePromises(childID uint64) {
 }
 
 // getUnpromisedMask returns the queried voters that have not promised the skipped term. Beside a lost voter alone, no return ends the
-// wait, so invariants 3 and 4 do not apply, and a voter without a replica, which cannot promise, is omitted. That excepts a new split,
-// which the voter gets from the same leader as the local replica.
+// wait, so invariants 3 and 4 do not apply.
 func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
 	skippedTerm, hasAwaitedVoter := g.skippedTerm.Load(), state.getAwaitedMask(voters) != 0
 	return state.selectVoters(voters, func(result peerResult) bool {
@@ -103,10 +109,6 @@ func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
 				return true
 			}
 			terms = result.largeGroupTerms
-		} else if !hasAwaitedVoter && !g.mayBeForgottenSplit.Load() && result.ends != nil && result.ends[g.id].GetIndex() == 0 {
-			return false
-		} else if !hasAwaitedVoter && result.ends[g.id].GetMembership() == nil && voters.isAssumedVoter(result.position.GetNodeId()) {
-			return false // A learner without its snapshot was not promoted, and only a leader can give it a replica.
 		}
 		return skippedTerm == 0 || terms[g.id] < skippedTerm
 	})
@@ -129,16 +131,20 @@ func (r *peerResult) listPromiseVersions(terms map[uint64]uint64, isAwaitingPeer
 func (g *Group) requestPromises() {
 	state := g.host.peerCheck.state.Load()
 	voters := g.getNewestVoters(state, g.voters)
-	requestMask := uint64(0)
+	requestMask, awaitedMask := uint64(0), state.getAwaitedMask(voters)
 	if g.lacksPromises(state, g.voters) {
-		requestMask = g.getUnpromisedMask(state, voters) &^ state.getAwaitedMask(voters)
+		requestMask = g.getUnpromisedMask(state, voters) &^ awaitedMask
 	}
 	for i, p := range voters.peers {
 		if p != nil {
 			g.loop.sendMessage(new(g.newMessage(raftpb.MsgAppResp, voters.replicaIDs[i])))
 		}
 		if requestMask>>i&1 != 0 {
-			p.promiseRequests.addTerm(g.id, g.skippedTerm.Load())
+			var missingReplicaID kv.ReplicaID
+			if awaitedMask == 0 {
+				missingReplicaID = voters.replicaIDs[i]
+			}
+			p.promiseRequests.addTerm(g.id, g.skippedTerm.Load(), missingReplicaID)
 			syncutil.SendSignal(p.queryWakeup)
 		}
 	}
@@ -147,13 +153,14 @@ func (g *Group) requestPromises() {
 // collectPromises sends the pending requests, and returns the terms that the peer has promised, by group id. A replica that
 // still lacks a promise repeats its request at its next election timeout.
 func (p *peer) collectPromises() map[uint64]uint64 {
-	h, terms := p.host, p.promiseRequests.takeTerms()
+	h := p.host
+	terms, missingReplicaIDs := p.promiseRequests.takeTerms()
 	if len(terms) == 0 {
 		return nil
 	}
 	request, response := &pb.RaftPositionRequest{
 		FromNodeId: h.config.NodeID, ToNodeId: p.nodeID, FromAddress: h.config.Address,
-		GroupIds: slices.Collect(maps.Keys(terms)), PromisedTerms: terms,
+		GroupIds: slices.Collect(maps.Keys(terms)), PromisedTerms: terms, MissingReplicaIds: missingReplicaIDs,
 	}, &pb.RaftPositionResponse{}
 	if p.callPosition(request, response) != nil {
 		return nil
@@ -171,14 +178,18 @@ func (p *peer) collectPromises() map[uint64]uint64 {
 	return promisedTerms
 }
 
-// promiseTerms raises the local replicas to terms, whose keys are group ids, and returns their terms once those are durable. It
-// omits a group without a replica, one whose replay may still change the voters, and every group while the node has fenced requester.
-func (h *Host) promiseTerms(ctx context.Context, requester *peer, terms map[uint64]uint64) ([]*pb.RaftLogEnd, error) {
+// promiseTerms raises the local replicas to request.PromisedTerms, and returns their terms once those are durable. It omits every group
+// while the node has fenced requester.
+func (h *Host) promiseTerms(ctx context.Context, requester *peer, request *pb.RaftPositionRequest) ([]*pb.RaftLogEnd, error) {
 	if !h.isRunning() {
 		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d has not started, and cannot sync a term", h.config.NodeID)
 	}
 	termsByLoop := map[*loop]map[uint64]uint64{}
-	for groupID, term := range terms {
+	for groupID, term := range request.PromisedTerms {
+		if replicaID := request.MissingReplicaIds[groupID]; replicaID != 0 && kv.GetNodeID(replicaID) != h.config.NodeID {
+			return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "group_id=%d has missing replica_id=%x: expected one of node_id=%d",
+				groupID, replicaID, h.config.NodeID)
+		}
 		if term > maxPromisedTerm {
 			return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "group_id=%d has promised term=%d: expected at most %d",
 				groupID, term, uint64(maxPromisedTerm))
@@ -194,10 +205,11 @@ func (h *Host) promiseTerms(ctx context.Context, requester *peer, terms map[uint
 		l.postTask(func() {
 			var ends []*pb.RaftLogEnd
 			for groupID, term := range loopTerms {
-				if g := l.groups[groupID]; g != nil && !g.isRemoved && !requester.isFenced.Load() &&
-					(h.isRecovered.Load() || !g.hasUnappliedCommits()) {
-					g.adoptTerm(term)
-					ends = append(ends, &pb.RaftLogEnd{GroupId: groupID, ReplicaId: g.replicaID, CurrentTerm: g.term})
+				if requester.isFenced.Load() {
+					break
+				}
+				if end := l.promiseTerm(groupID, term, request.MissingReplicaIds[groupID]); end != nil {
+					ends = append(ends, end)
 				}
 			}
 			l.runAfterSync(func() { results <- ends })
@@ -215,4 +227,24 @@ func (h *Host) promiseTerms(ctx context.Context, requester *peer, terms map[uint
 		}
 	}
 	return allEnds, nil
+}
+
+// promiseTerm raises the replica of groupID to term. It returns nil if there is none and missingReplicaID is 0, or if its replay may
+// still change the voters.
+func (l *loop) promiseTerm(groupID, term uint64, missingReplicaID kv.ReplicaID) *pb.RaftLogEnd {
+	h, g := l.host, l.groups[groupID]
+	if g == nil && missingReplicaID != 0 {
+		h.groupMutex.RLock()
+		tombstone := h.tombstones[groupID]
+		h.groupMutex.RUnlock()
+		if missingReplicaID <= tombstone { // That replica supports no leader again.
+			return &pb.RaftLogEnd{GroupId: groupID, ReplicaId: missingReplicaID, CurrentTerm: term}
+		}
+		g = l.findReplica(groupID, missingReplicaID, true)
+	}
+	if g == nil || g.isRemoved || !h.isRecovered.Load() && g.hasUnappliedCommits() {
+		return nil
+	}
+	g.adoptTerm(term)
+	return &pb.RaftLogEnd{GroupId: groupID, ReplicaId: g.replicaID, CurrentTerm: g.term}
 }

@@ -188,7 +188,7 @@ func TestPromisePassesNoFence(t *testing.T) {
 				fenced, voter := c.getProcess(ownerID).host.getPeer(5-ownerID), c.getProcess(2).host.getPeer(3)
 				for _, isFenced := range []bool{true, false} {
 					fenced.isFenced.Store(isFenced)
-					voter.promiseRequests.addTerm(1, skippedTermCount)
+					voter.promiseRequests.addTerm(1, skippedTermCount, 0)
 					if terms := voter.collectPromises(); (len(terms) == 0) != isFenced {
 						t.Errorf("is_fenced=%t promised_terms=%v: expected a promise only without a fence", isFenced, terms)
 					}

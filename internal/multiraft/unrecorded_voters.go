@@ -42,6 +42,21 @@ func (g *Group) queryLeaderOfNewerVoters(leaderID kv.NodeID) bool {
 	return true
 }
 
+// describeUnseenGroups completes ends with an empty log for each group of membershipVersions of which the store has never had a replica.
+// The requester would otherwise take it for a replaced voter, although it has acknowledged no change and only lags. The caller holds groupMutex.
+func (h *Host) describeUnseenGroups(ends []*pb.RaftLogEnd, membershipVersions map[uint64]uint64) []*pb.RaftLogEnd {
+	if h.fencer == nil || len(membershipVersions) == 0 {
+		return ends
+	}
+	describedEnds := indexLogEnds(ends)
+	for groupID := range membershipVersions {
+		if describedEnds[groupID] == nil && h.groups[groupID] == nil && h.tombstones[groupID] == 0 {
+			ends = append(ends, &pb.RaftLogEnd{GroupId: groupID})
+		}
+	}
+	return ends
+}
+
 // storeResponse publishes the removed stores of response before response itself, which ends the wait for them.
 func (f *fencer) storeResponse(response *pb.UpdateFencesResponse) {
 	if check := &f.host.peerCheck; len(response.RemovedNodeIds) > len(check.state.Load().removedNodeIDs) {

@@ -58,7 +58,7 @@ func (h *Host) listSharedLogEnds(p *peer, includesAll bool, membershipVersions m
 	if includesAll {
 		return ends
 	}
-	return h.describeForgottenGroups(p, ends)
+	return h.describeUnseenGroups(h.describeForgottenGroups(p, ends), membershipVersions)
 }
 
 func indexLogEnds(ends []*pb.RaftLogEnd) map[uint64]*pb.RaftLogEnd {

@@ -38,11 +38,6 @@ func (s *voterSet) getRestartVoters() *voterSet {
 	return s
 }
 
-// isAssumedVoter reports whether nodeID has the learner that listAssumedVoters counts.
-func (s *voterSet) isAssumedVoter(nodeID kv.NodeID) bool {
-	return listAssumedVoters(s.membership) != nil && kv.GetNodeID(s.membership.Learners[0]) == nodeID
-}
-
 func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
 	set := &voterSet{membership: membership, version: getVersionNumber(membership)}
 	for _, replicaID := range kv.ListReplicas(membership) {

@@ -7,4 +7,4 @@
   the release has one of those rules.
 - **Fix:** the rules for a voter that responds without the group, a removed one and a lost one apply until the finalization.
 - **Test:** `TestOldDiskAfterAMoveWithoutRecordedPositionsWaitsForTheNewVoter` fails without the first, and the two tests of [a removal](removal-gives-up-a-disk.md) without the others.
-- **Cost:** an unfinalized cluster keeps their waits, including [the one after a missed split](missed-split-blocks-an-election.md).
+- **Cost:** an unfinalized cluster keeps their waits.

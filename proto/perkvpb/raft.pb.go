@@ -184,12 +184,15 @@ type RaftPositionRequest struct {
 	// the log ends. A receiver that ignores this field reports its current terms.
 	PromisedTerms map[uint64]uint64 `protobuf:"bytes,130,rep,name=promised_terms,json=promisedTerms,proto3" json:"promised_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By group id, the version, plus 1, of a membership in which both nodes vote. The response includes such a group if the
-	// receiver has applied only older memberships.
+	// receiver has applied only older memberships, or has never had a replica.
 	MembershipVersions map[uint64]uint64 `protobuf:"bytes,250,rep,name=membership_versions,json=membershipVersions,proto3" json:"membership_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// A position of the receiver's log. The response is empty, and follows an update of the receiver's FenceRecord that covers it.
 	RequiredPosition *LogPosition `protobuf:"bytes,251,opt,name=required_position,json=requiredPosition,proto3" json:"required_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For some keys of promised_terms, the receiver's replica id. A receiver without a replica creates an uninitialized one, which
+	// keeps the term.
+	MissingReplicaIds map[uint64]uint64 `protobuf:"bytes,252,rep,name=missing_replica_ids,json=missingReplicaIds,proto3" json:"missing_replica_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftPositionRequest) Reset() {
@@ -274,6 +277,13 @@ func (x *RaftPositionRequest) GetMembershipVersions() map[uint64]uint64 {
 func (x *RaftPositionRequest) GetRequiredPosition() *LogPosition {
 	if x != nil {
 		return x.RequiredPosition
+	}
+	return nil
+}
+
+func (x *RaftPositionRequest) GetMissingReplicaIds() map[uint64]uint64 {
+	if x != nil {
+		return x.MissingReplicaIds
 	}
 	return nil
 }
@@ -764,7 +774,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\x124\n" +
 	"\x05probe\x18\x98\x02 \x01(\v2\x1d.perkv.cluster.RoundTripProbeR\x05probe\x12'\n" +
 	"\x0fsync_latency_us\x18\x99\x02 \x01(\rR\rsyncLatencyUs\x12)\n" +
-	"\x10awaited_node_ids\x18\xfa\x01 \x03(\rR\x0eawaitedNodeIds\"\xd7\x04\n" +
+	"\x10awaited_node_ids\x18\xfa\x01 \x03(\rR\x0eawaitedNodeIds\"\x89\x06\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -776,11 +786,15 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x1f \x03(\x04R\bgroupIds\x12]\n" +
 	"\x0epromised_terms\x18\x82\x01 \x03(\v25.perkv.cluster.RaftPositionRequest.PromisedTermsEntryR\rpromisedTerms\x12l\n" +
 	"\x13membership_versions\x18\xfa\x01 \x03(\v2:.perkv.cluster.RaftPositionRequest.MembershipVersionsEntryR\x12membershipVersions\x12H\n" +
-	"\x11required_position\x18\xfb\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10requiredPosition\x1a@\n" +
+	"\x11required_position\x18\xfb\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10requiredPosition\x12j\n" +
+	"\x13missing_replica_ids\x18\xfc\x01 \x03(\v29.perkv.cluster.RaftPositionRequest.MissingReplicaIdsEntryR\x11missingReplicaIds\x1a@\n" +
 	"\x12PromisedTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
 	"\x17MembershipVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
+	"\x16MissingReplicaIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x02\n" +
 	"\x14RaftPositionResponse\x126\n" +
@@ -848,7 +862,7 @@ func file_perkvpb_raft_proto_rawDescGZIP() []byte {
 	return file_perkvpb_raft_proto_rawDescData
 }
 
-var file_perkvpb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_perkvpb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_perkvpb_raft_proto_goTypes = []any{
 	(*RaftHeartbeat)(nil),        // 0: perkv.cluster.RaftHeartbeat
 	(*RaftPositionRequest)(nil),  // 1: perkv.cluster.RaftPositionRequest
@@ -859,28 +873,30 @@ var file_perkvpb_raft_proto_goTypes = []any{
 	(*RaftSnapshotResponse)(nil), // 6: perkv.cluster.RaftSnapshotResponse
 	nil,                          // 7: perkv.cluster.RaftPositionRequest.PromisedTermsEntry
 	nil,                          // 8: perkv.cluster.RaftPositionRequest.MembershipVersionsEntry
-	(*LogPosition)(nil),          // 9: perkv.cluster.LogPosition
-	(*RoundTripProbe)(nil),       // 10: perkv.cluster.RoundTripProbe
-	(*Membership)(nil),           // 11: perkv.cluster.Membership
+	nil,                          // 9: perkv.cluster.RaftPositionRequest.MissingReplicaIdsEntry
+	(*LogPosition)(nil),          // 10: perkv.cluster.LogPosition
+	(*RoundTripProbe)(nil),       // 11: perkv.cluster.RoundTripProbe
+	(*Membership)(nil),           // 12: perkv.cluster.Membership
 }
 var file_perkvpb_raft_proto_depIdxs = []int32{
-	9,  // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
-	10, // 1: perkv.cluster.RaftHeartbeat.probe:type_name -> perkv.cluster.RoundTripProbe
+	10, // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
+	11, // 1: perkv.cluster.RaftHeartbeat.probe:type_name -> perkv.cluster.RoundTripProbe
 	7,  // 2: perkv.cluster.RaftPositionRequest.promised_terms:type_name -> perkv.cluster.RaftPositionRequest.PromisedTermsEntry
 	8,  // 3: perkv.cluster.RaftPositionRequest.membership_versions:type_name -> perkv.cluster.RaftPositionRequest.MembershipVersionsEntry
-	9,  // 4: perkv.cluster.RaftPositionRequest.required_position:type_name -> perkv.cluster.LogPosition
-	9,  // 5: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
-	3,  // 6: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
-	9,  // 7: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
-	11, // 8: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
-	11, // 9: perkv.cluster.RaftLogEnd.unapplied_memberships:type_name -> perkv.cluster.Membership
-	5,  // 10: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
-	11, // 11: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 4: perkv.cluster.RaftPositionRequest.required_position:type_name -> perkv.cluster.LogPosition
+	9,  // 5: perkv.cluster.RaftPositionRequest.missing_replica_ids:type_name -> perkv.cluster.RaftPositionRequest.MissingReplicaIdsEntry
+	10, // 6: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
+	3,  // 7: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
+	10, // 8: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
+	12, // 9: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
+	12, // 10: perkv.cluster.RaftLogEnd.unapplied_memberships:type_name -> perkv.cluster.Membership
+	5,  // 11: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
+	12, // 12: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_raft_proto_init() }
@@ -896,7 +912,7 @@ func file_perkvpb_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_raft_proto_rawDesc), len(file_perkvpb_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

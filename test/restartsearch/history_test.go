@@ -11,7 +11,6 @@ import (
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -177,24 +176,9 @@ func (r *run) requireWrite(prefix, reason string) {
 		defer cancel()
 		status, _ := r.GetStatus(ctx) // Without a meta leader it has no problems.
 		key := r.findGroup(prefix)
-		if hosts := r.listVotersWithoutASplit(key); len(hosts) > 0 {
-			r.cancel(errKnownBug)
-			knownbug.TolerateMissedTarget(r.t, "a voter misses a split and loses its parent", fmt.Errorf("%v waits for voters=%v", key, hosts))
-		}
 		r.stopRun(fmt.Errorf("no progress: %v with voters=%v takes no write although %s: %.200v: problems=%.1500q",
 			key, r.listVoters(key), reason, err, status.Problems))
 	}
-}
-
-// errKnownBug ends a run that has met a bug of docs/known-issues.md.
-var errKnownBug = errors.New("the run has met a known bug")
-
-// listVotersWithoutASplit returns the voters of a later range that have left the first range, and have never campaigned in the later one.
-func (r *run) listVotersWithoutASplit(key groupKey) []string {
-	if key.isMeta {
-		return nil
-	}
-	return excludeHosts(r.listVoters(key), slices.Concat(r.listVoters(groupKey{id: 1}), r.monitor.listCampaigningHosts(key))...)
 }
 
 // checkAcknowledgedWrites requires that the cluster returns every acknowledged write.

@@ -6,13 +6,18 @@ import (
 
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/transport"
 )
+
+// methodSnapshot is the method of that name in package multiraft.
+const methodSnapshot = transport.FirstRaftMethod + 5
 
 // linkFault is the state of one direction between two hosts. The zero value delivers every frame.
 type linkFault struct {
-	dropsAll      bool
-	dropsMessages bool // Only frames with Raft messages are dropped, so the receiver lags without a fence.
-	holdsMessages bool // Frames with Raft messages wait for ReleaseHeldFrames.
+	dropsAll       bool
+	dropsMessages  bool // Only frames with Raft messages are dropped, so the receiver lags without a fence.
+	holdsMessages  bool // Frames with Raft messages wait for ReleaseHeldFrames.
+	holdsSnapshots bool // So do the steps of snapshots.
 	// remainingAppendCount, if positive, is the number of frames with entries that pass before dropsAll is set.
 	remainingAppendCount int
 }
@@ -43,7 +48,7 @@ func (l *links) setFaults(left, right []string, fault linkFault) {
 	}
 }
 
-func (l *links) selectAction(from, to string, messages []multiraft.MessageSummary) simnet.Action {
+func (l *links) selectAction(from, to string, method transport.Method, messages []multiraft.MessageSummary) simnet.Action {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	direction := [2]string{from, to}
@@ -52,5 +57,8 @@ func (l *links) selectAction(from, to string, messages []multiraft.MessageSummar
 	if fault.remainingAppendCount > 0 && hasEntries {
 		l.faults[direction] = linkFault{remainingAppendCount: fault.remainingAppendCount - 1, dropsAll: fault.remainingAppendCount == 1}
 	}
-	return simnet.Action{Drop: fault.dropsAll || fault.dropsMessages && hasMessages, Hold: fault.holdsMessages && hasMessages}
+	return simnet.Action{
+		Drop: fault.dropsAll || fault.dropsMessages && hasMessages,
+		Hold: fault.holdsMessages && hasMessages || fault.holdsSnapshots && method == methodSnapshot,
+	}
 }

@@ -49,7 +49,6 @@ type groupRecord struct {
 	leaders                  map[uint64]*leaderRecord // By term.
 	entries                  map[uint64]committedEntry
 	leaderTerm, campaignTerm uint64
-	campaigningHosts         []string // They have a replica of the group.
 }
 
 // monitor checks Raft's safety properties on the messages that nodes send, whether or not those arrive.
@@ -76,9 +75,6 @@ func (m *monitor) recordMessage(key groupKey, from, to string, message multiraft
 	defer m.mutex.Unlock()
 	m.hosts[kv.GetNodeID(message.From)], m.hosts[kv.GetNodeID(message.To)] = from, to
 	g := m.getGroupLocked(key)
-	if message.IsVoteRequest && !slices.Contains(g.campaigningHosts, from) {
-		g.campaigningHosts = append(g.campaigningHosts, from)
-	}
 	if message.IsVoteRequest && message.Term > g.campaignTerm {
 		g.campaignTerm = message.Term
 		return fmt.Sprintf("%s campaigns in %v for term=%d", from, key, message.Term), nil
@@ -171,12 +167,6 @@ func (m *monitor) recordHost(nodeID kv.NodeID, host string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hosts[nodeID] = host
-}
-
-func (m *monitor) listCampaigningHosts(key groupKey) []string {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.Clone(m.getGroupLocked(key).campaigningHosts)
 }
 
 func (m *monitor) getState(key groupKey) groupState {

@@ -20,15 +20,17 @@ type diskImage struct {
 // rollback is a schedule in which the holders of some entries or votes are a bare majority, and the suspects among them lose those.
 type rollback struct {
 	*run
-	suspects      []string // The nodes whose disks may be rolled back.
-	formerVoters  []string // The suspects that a change has demoted or removed.
-	hasLag        bool     // The suspects miss the change.
-	leader        string   // The leader or candidate at the partition.
-	holders       []string // The side of the partition that has the leader and the suspects.
-	delayed       string   // A holder that gets the writes only after the restart of the suspects, or "".
-	participants  []string // Further holders, with which the change can finish during the partition.
-	nearWitnesses []string // A bare write quorum, which the other side cannot reach.
-	witness       string   // A store that is rolled back beside the meta members, or "".
+	suspects      []string  // The nodes whose disks may be rolled back.
+	formerVoters  []string  // The suspects that a change has demoted or removed.
+	hasLag        bool      // The suspects miss the change.
+	lacksReplica  bool      // The delayed holder has missed the split that created the group.
+	delayedFault  linkFault // It keeps that holder without a replica.
+	leader        string    // The leader or candidate at the partition.
+	holders       []string  // The side of the partition that has the leader and the suspects.
+	delayed       string    // A holder that gets the writes only after the restart of the suspects, or "".
+	participants  []string  // Further holders, with which the change can finish during the partition.
+	nearWitnesses []string  // A bare write quorum, which the other side cannot reach.
+	witness       string    // A store that is rolled back beside the meta members, or "".
 	images        map[string][]diskImage
 	nodeIDs       map[string]kv.NodeID // From before the faults.
 	// faultyHosts have old or empty disks, or are declared lost. There are at most maxFaultyCount, a minority of every group.
@@ -130,6 +132,9 @@ func (s *rollback) startPartition(parentKey, key groupKey, leader string) {
 		membership = s.monitor.getState(parentKey).proposed
 	}
 	s.leader, s.holders = leader, append([]string{leader}, excludeHosts(s.suspects, leader)...)
+	if s.lacksReplica {
+		s.holders = append(s.holders, s.delayed)
+	}
 	for _, replicaIDs := range [][]kv.ReplicaID{membership.Voters, membership.OutgoingVoters} {
 		if voters := s.monitor.listHosts(replicaIDs...); len(voters) > 0 {
 			candidates := s.drawHosts(excludeHosts(voters, s.holders...), len(voters))
@@ -140,13 +145,16 @@ func (s *rollback) startPartition(parentKey, key groupKey, leader string) {
 			s.holders = append(s.holders, candidates[:max(0, len(voters)/2+1-len(intersectHosts(voters, s.holders)))]...)
 		}
 	}
-	if s.drawBool(selectValue(s.hasLag, 0.15, 0.35)) {
+	if !s.lacksReplica && s.drawBool(selectValue(s.hasLag, 0.15, 0.35)) {
 		s.delayed = drawElement(s.run, excludeHosts(s.holders[1:], s.suspects...)...)
 	}
 	s.holders = append(s.holders, excludeHosts(s.participants, s.holders...)...)
 	others := s.listOthers()
 	s.links.setFaults(s.holders, others, droppingLink)
 	s.links.setFaults(s.holders[:1], s.holders, linkFault{})
+	if s.lacksReplica {
+		s.links.setFault(leader, s.delayed, s.delayedFault)
+	}
 	s.links.setFaults([]string{s.delayed}, s.suspects, droppingLink) // It must not learn the positions that the suspects lose.
 	s.Network.ReleaseHeldFrames()
 	isServiceCut := s.drawBool(selectValue(s.isMeta, 0.3, 0.85)) // Meta acknowledges nothing without the stores.
@@ -166,7 +174,7 @@ func (s *rollback) startPartition(parentKey, key groupKey, leader string) {
 		s.logStep("  the syncs of %s take %v", host, delay)
 		s.findNode(host).SetSyncDelay(delay)
 	}
-	isStaggered := s.drawBool(selectValue(s.hasLag || s.delayed != "", 0.25, 0.8))
+	isStaggered := !s.lacksReplica && s.drawBool(selectValue(s.hasLag || s.delayed != "", 0.25, 0.8))
 	for _, host := range intersectHosts(others, s.monitor.listHosts(kv.ListReplicas(membership)...)) {
 		if appendCount := drawElement(s.run, 0, 1, 1, 1, 2); isStaggered && appendCount > 0 {
 			s.logStep("  %s still gets append_count=%d from %s, and can respond", host, appendCount, leader)
@@ -205,11 +213,11 @@ func (s *rollback) addFaultyHost(host string) bool {
 func (s *rollback) writeOnHolders() {
 	s.sleep(s.drawMilliseconds(2, 20, 40))
 	if s.delayed != "" {
-		if s.drawBool(0.3) && *hasRunningLostStores && !s.isMeta {
+		if s.drawBool(selectValue(s.lacksReplica, 0.8, 0.3)) && *hasRunningLostStores && !s.isMeta {
 			s.declareHolderLost(s.leader)
 		}
 		s.logStep("hold the Raft messages from %s to %s", s.leader, s.delayed)
-		s.links.setFault(s.leader, s.delayed, linkFault{holdsMessages: true})
+		s.links.setFault(s.leader, s.delayed, linkFault{holdsMessages: true, holdsSnapshots: s.lacksReplica})
 	}
 	for range drawElement(s.run, 1, 1, 2) {
 		s.copyDisks("before a write")

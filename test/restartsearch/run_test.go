@@ -2,7 +2,6 @@ package restartsearch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/fnv"
 	"io"
@@ -117,7 +116,7 @@ func (r *run) finishRun() {
 	r.goroutines.Wait()
 	r.scheduleMutex.Lock()
 	defer r.scheduleMutex.Unlock()
-	if violation != nil && !errors.Is(violation, errKnownBug) {
+	if violation != nil {
 		r.t.Errorf("VIOLATION %v", violation)
 	}
 	fmt.Println(strings.Join(r.schedule, "\n"))
@@ -178,7 +177,7 @@ func (r *run) filterFrame(from, to string, frame simnet.FrameInfo) simnet.Action
 			(*handler)(key, from, event)
 		}
 	}
-	return r.links.selectAction(from, to, messages)
+	return r.links.selectAction(from, to, frame.Method, messages)
 }
 
 // checkRecovery ends every fault, and requires that all groups serve with every acknowledged write.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -18,16 +17,15 @@ func TestRightRangeElectsALeaderWithVotersRemovedFromTheLeftRange(t *testing.T) 
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := testcluster.Config{StoreCount: 7, Settings: &pb.ClusterSettings{ReplicaCount: 5, StoreRepairDelayMs: 3_600_000}}
-	knownbug.ExpectFailure(t, "voters that miss a split and leave the left range block the right range beside a lost voter", func() error {
-		return runWithoutFinalChecks(t, config, func(s *scenario.Scenario) error {
-			loseVoterAfterMissedSplit(s)
-			return readKeyAtNewSnapshot(s.WithTimeout(20*time.Second), s.Client, "t")
-		})
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		lost := loseVoterAfterMissedSplit(s)
+		s.Require(s.WriteValues(s.WithTimeout(20*time.Second), "served", "t"))
+		s.RestartNodes(lost)
 	})
 }
 
-func loseVoterAfterMissedSplit(s *scenario.Scenario) {
-	writeUntrackedValues(s, "before", "a", "t")
+func loseVoterAfterMissedSplit(s *scenario.Scenario) (lost *testcluster.Node) {
+	s.SetValues("before", "a", "t")
 	voters := s.ListReplicaStores("a")
 	lagging, spares := scenario.ExcludeNodes(voters, s.FindLeader("a"))[:2], scenario.ExcludeNodes(s.ListStores(), voters...)
 	holders := scenario.ExcludeNodes(voters, lagging...)
@@ -42,11 +40,12 @@ func loseVoterAfterMissedSplit(s *scenario.Scenario) {
 	for index, source := range lagging {
 		s.Require(s.MoveReplica(s.Context, []byte("a"), s.FindNodeID(source), s.FindNodeID(spares[index])))
 	}
-	writeUntrackedValues(s, "after", "a", "t")
+	s.SetValues("after", "a", "t")
 	time.Sleep(10 * time.Second) // Lets the left range finish both removals.
 	cutPowerOfNodes(holders...)
 	s.Network.SetFilter(nil)
 	s.RestartNodes(holders[1:]...)
 	time.Sleep(5 * time.Second) // Meta must regard holders[0] as down.
 	s.Require(declareNodeLost(s, lostID))
+	return holders[0]
 }

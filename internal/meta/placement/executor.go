@@ -226,6 +226,9 @@ func (e *Executor) startAction(roundContext context.Context, action Action) {
 			delete(e.failures, descriptor.RangeId)
 			return
 		}
+		for _, scatter := range e.scatters {
+			scatter.failureCounts[descriptor.RangeId]++
+		}
 		failureCount, targets := 1, subtractNodes(action.Voters, action.Range.Voters)
 		if previous := e.failures[descriptor.RangeId]; previous != nil {
 			failureCount += previous.count

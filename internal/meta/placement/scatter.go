@@ -17,6 +17,10 @@ const (
 	scatterQuietPeriod = 300 * time.Millisecond
 	// scatterChangeTimeout bounds the wait for ranges that are splitting or changing their membership.
 	scatterChangeTimeout = 10 * time.Second
+	// A scatter waits for leader transfers until scatterTransferTimeout, plus scatterTransferTimePerRange for each of its ranges, after its
+	// last replica move. They never end while the health of the stores keeps changing.
+	scatterTransferTimeout      = 10 * time.Second
+	scatterTransferTimePerRange = 2 * time.Millisecond
 	// maxScatterFailureCount is the number of failed actions after which a scatter no longer waits for a range.
 	maxScatterFailureCount = 4
 	maxScatterCount        = 64
@@ -26,7 +30,10 @@ type scatter struct {
 	span         *pb.KeySpan
 	requestTime  time.Time
 	activityTime time.Time // When a round last had a move for span.
+	copyTime     time.Time // When a round last had a move of a replica for span.
 	pendingCount int
+
+	failureCounts map[kv.RangeID]int // Of the actions that have ended since the scatter began.
 }
 
 // Scatter makes the following rounds balance the ranges of span among themselves, and returns the number of moves that
@@ -41,7 +48,9 @@ func (e *Executor) Scatter(span *pb.KeySpan) (pendingCount int, err error) {
 			return 0, kv.NewError(pb.Code_CODE_OVERLOADED, "%d spans are being scattered: retry later", maxScatterCount)
 		}
 		index = len(e.scatters)
-		e.scatters = append(e.scatters, &scatter{span: span.CloneVT(), activityTime: now, pendingCount: 1})
+		e.scatters = append(e.scatters, &scatter{
+			span: span.CloneVT(), activityTime: now, copyTime: now, pendingCount: 1, failureCounts: map[kv.RangeID]int{},
+		})
 	}
 	e.scatters[index].requestTime, pendingCount = now, e.scatters[index].pendingCount
 	if pendingCount == 0 {
@@ -61,16 +70,28 @@ func (e *Executor) listActiveScatters(now time.Time) []*scatter {
 // updateScatter counts the moves of s after the round that planned for cluster. The caller holds mutex.
 func (e *Executor) updateScatter(s *scatter, cluster *Cluster) {
 	bounds := &pb.RangeDescriptor{StartKey: s.span.StartKey, EndKey: s.span.EndKey}
-	moveCount := 0
-	for _, action := range cluster.InFlight {
-		if kv.HasOverlap(action.Range.Descriptor, bounds) {
-			moveCount++
+	rangeCount := 0
+	for _, entry := range cluster.Ranges {
+		if kv.HasOverlap(entry.Descriptor, bounds) {
+			rangeCount++
 		}
 	}
+	isExpired := cluster.Now.Sub(s.copyTime) > scatterTransferTimeout+time.Duration(rangeCount)*scatterTransferTimePerRange
+	moveCount := 0
+	countMove := func(descriptor *pb.RangeDescriptor, isTransfer bool) {
+		if !kv.HasOverlap(descriptor, bounds) || s.failureCounts[descriptor.RangeId] >= maxScatterFailureCount || isTransfer && isExpired {
+			return
+		}
+		if moveCount++; !isTransfer {
+			s.copyTime = cluster.Now
+		}
+	}
+	for _, action := range cluster.InFlight {
+		countMove(action.Range.Descriptor, action.Reason == ReasonLeader)
+	}
 	for rangeID, failure := range e.failures {
-		isRetried := cluster.Deferred[rangeID] && failure.count < maxScatterFailureCount
-		if isRetried && kv.HasOverlap(failure.descriptor, bounds) {
-			moveCount++
+		if cluster.Deferred[rangeID] && failure.count < maxScatterFailureCount {
+			countMove(failure.descriptor, len(failure.targets) == 0)
 		}
 	}
 	isChanging := func(entry *directory.Range) bool {

@@ -16,6 +16,10 @@ import (
 // maxNameSize bounds the addresses, zones and hold names that the replicated state stores.
 const maxNameSize = 512
 
+// minLiveContactCount heartbeats or registrations after a request show that their store runs. A process that has died before may still
+// have one of each in transit, but no more than that arrive apart: it repeats a call only after a timeout of downDelayMs or more.
+const minLiveContactCount = 3
+
 // registerNode applies registration and returns the node's id.
 func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistration) (kv.NodeID, error) {
 	record := registration.Node
@@ -139,13 +143,13 @@ func (l *leader) probeOriginalStore(ctx context.Context, request *pb.RegisterSto
 }
 
 // waitForDisplacedStores returns once every store whose id or address request would take over is down. It fails if one
-// of them sends heartbeats in the meantime. A returning store that answers at its address does not wait for a store that
+// of them keeps sending heartbeats. A returning store that answers at its address does not wait for a store that
 // only advertises it, such as its predecessor on another machine.
 func (l *leader) waitForDisplacedStores(ctx context.Context, request *pb.RegisterStoreRequest) error {
 	hasSameAddress := func(record *pb.NodeRecord) bool { return record.Address == request.Address }
 	ownsAddress := cmp.Or(request.NodeId, request.ReplacedNodeId) != 0 &&
 		slices.ContainsFunc(listDisplacedStores(l.getState(), request), hasSameAddress) && l.probeSender(ctx, request)
-	startUptimeMs := l.clock.readUptimeMs()
+	startUptimeMs, contactTimes := l.clock.readUptimeMs(), map[kv.NodeID][]uint64{}
 	for {
 		isWaiting := false
 		for _, record := range listDisplacedStores(l.getState(), request) {
@@ -154,8 +158,10 @@ func (l *leader) waitForDisplacedStores(ctx context.Context, request *pb.Registe
 			}
 			activity := l.stores.getActivity(record.NodeId)
 			contactUptimeMs := max(activity.contactUptimeMs, activity.restartUptimeMs)
-			// A heartbeat that was in flight when the request arrived proves nothing.
-			if contactUptimeMs > startUptimeMs+uint64(tickInterval.Milliseconds()) {
+			if contactUptimeMs > startUptimeMs && !slices.Contains(contactTimes[record.NodeId], contactUptimeMs) {
+				contactTimes[record.NodeId] = append(contactTimes[record.NodeId], contactUptimeMs)
+			}
+			if len(contactTimes[record.NodeId]) >= minLiveContactCount {
 				return newAddressError(record, request.Address)
 			}
 			isWaiting = isWaiting || l.clock.readUptimeMs() < contactUptimeMs+downDelayMs

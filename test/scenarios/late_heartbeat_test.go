@@ -1,11 +1,11 @@
 package scenarios
 
 import (
-	"strings"
+	"fmt"
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -18,29 +18,26 @@ import (
 func TestStoreOnAnEmptyDiskJoinsDespiteALateHeartbeatOfItsPredecessor(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	const heartbeatDelay, registrationTimeout = time.Second, 10 * time.Second
-	knownbug.ExpectFailure(t, "meta takes a late heartbeat of a dead store for a running one", func() (violation error) {
-		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-			s.SetValues("value", "a")
-			store := s.ListStores()[0]
-			heartbeat := &pb.StoreHeartbeatRequest{
-				NodeId: s.FindNodeID(store), Address: store.Address,
-				Statistics: &pb.StoreStatistics{Version: version.NewNodeVersion(version.Latest)},
-			}
-			store.Kill()
-			store.WipeDisk()
-			s.Require(store.Start())
-			time.Sleep(heartbeatDelay)
-			s.Require(s.Admin.Meta.Call(s.Context, transport.MethodStoreHeartbeat, heartbeat, &pb.StoreHeartbeatResponse{}))
-			time.Sleep(registrationTimeout)
-			if violation = store.TakeExitError(); violation != nil {
-				if !strings.Contains(violation.Error(), "is running and advertises") {
-					s.T.Fatalf("%s exited with %q: expected no exit, or a conflict of addresses", store.Name, violation)
+	const registrationTimeout = 20 * time.Second
+	for _, pauses := range [][]time.Duration{{time.Second}, {500 * time.Millisecond, 2 * time.Second}} { // Before each late heartbeat.
+		t.Run(fmt.Sprint("pauses=", pauses), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				s.SetValues("value", "a")
+				store := s.ListStores()[0]
+				heartbeat := &pb.StoreHeartbeatRequest{
+					NodeId: s.FindNodeID(store), Address: store.Address,
+					Statistics: &pb.StoreStatistics{Version: version.NewNodeVersion(version.Latest)},
 				}
-				s.RestartNodes(store)
-			}
-			s.CheckValues()
+				store.Kill()
+				store.WipeDisk()
+				s.Require(store.Start())
+				for _, pause := range pauses {
+					time.Sleep(pause)
+					s.Require(s.Admin.Meta.Call(s.Context, transport.MethodStoreHeartbeat, heartbeat, &pb.StoreHeartbeatResponse{}))
+				}
+				s.Require(retry.WaitUntil(s.WithTimeout(registrationTimeout), store.CheckHealth))
+				s.CheckValues()
+			})
 		})
-		return violation
-	})
+	}
 }

@@ -75,6 +75,6 @@ A restart sends and reads nothing new, at any number of stores or ranges, and me
 
 ## What remains
 
-- A [new voter](bugs/new-voter-awaits-a-stopped-store.md) still waits for a store that has just stopped, and a voter of five still [awaits an absent one](bugs/absent-voter-of-five-stays-awaited.md). The invariant settles neither.
+- The invariant settles neither the wait of a [new voter](bugs/new-voter-awaits-a-stopped-store.md) for a store that has just stopped, nor that of a voter of five for [an absent one](bugs/absent-voter-of-five-stays-awaited.md).
 - The guarantees still require that a lost node is stopped. [An unapplied promotion](bugs/lost-leader-beside-an-unapplied-promotion.md) and
   [a voter without a replica](bugs/lost-leader-sends-a-snapshot.md) are covered all the same.

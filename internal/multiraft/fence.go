@@ -140,6 +140,9 @@ func (f *fencer) runUpdates() {
 	for h := f.host; ; {
 		isStopping := f.isStopping.Load()
 		if f.updateRecord(isStopping) == nil && isStopping && !f.needsSync {
+			if len(f.selectFences(true, true)) > 0 { // The response has named a new store.
+				continue
+			}
 			f.isStopped.Store(true)
 			return
 		}
@@ -198,6 +201,12 @@ func (f *fencer) selectFences(isStopping, isRoutineDue bool) (selected []*peer) 
 			h.getPeer(nodeID)
 		}
 	}
+	isListed := map[kv.NodeID]bool{}
+	if isStopping { // Any store may become a voter beside this one, and crash before it has fenced it.
+		for _, other := range f.response.Load().Peers {
+			isListed[h.getPeer(other.NodeId).nodeID] = true
+		}
+	}
 	isRecovered := h.isRecovered.Load() // Until then, the node does not know its peers.
 	canRecord := h.canRecordFences()
 	for _, p := range h.listPeers() {
@@ -206,7 +215,7 @@ func (f *fencer) selectFences(isStopping, isRoutineDue bool) (selected []*peer) 
 		switch hasFence := f.fences[p.nodeID] != nil; {
 		case hasFence && !isStopping && (p.hasFrameSinceFence.Load() || isRecovered && !isMonitored && !isDown && isRoutineDue):
 			delete(f.fences, p.nodeID)
-		case !hasFence && isRecovered && (isAbsent && canRecord || isStopping && isMonitored):
+		case !hasFence && isRecovered && (isAbsent && canRecord || isStopping && isMonitored || isListed[p.nodeID]):
 			selected = append(selected, p)
 		}
 	}

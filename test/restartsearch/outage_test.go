@@ -15,7 +15,6 @@ type outages struct {
 	hasServed map[string]bool
 	// crashPartners has, for each host, those that were down at its crash or the reverse, and that have not run beside it since.
 	crashPartners map[string][]string
-	stopTime      time.Time // Of the last graceful stop.
 	removed       []string
 }
 
@@ -64,8 +63,7 @@ func (s *outages) crashSome() {
 		s.isStoppedGracefully[host] = false
 	}
 	for _, host := range s.listDown() {
-		// docs/known-issues.md has the wait for a store that has stopped gracefully just before the crash.
-		if !s.isStoppedGracefully[host] || time.Since(s.stopTime) < 5*time.Second {
+		if !s.isStoppedGracefully[host] {
 			s.crashPartners[host] = append(s.crashPartners[host], excludeHosts(s.listDown(), host)...)
 		}
 	}
@@ -81,7 +79,6 @@ func (s *outages) stopVoter() {
 		s.isStoppedGracefully[host] = s.hasServed[targetKey]
 		clear(s.hasServed)
 		s.stopNode(host)
-		s.stopTime = time.Now()
 	}
 }
 

@@ -4,27 +4,23 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
-// A voter stops gracefully, and fences the stores with which it shares a range. Another store then gets a replica, and crashes before it
-// has fenced the stopped one.
+// A voter stops gracefully. A store with which it shares no range then gets a replica, and crashes before it has
+// fenced the stopped one.
 func TestNewVoterDoesNotAwaitAStoreThatHadStoppedGracefully(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a new voter that crashes at once waits for a gracefully stopped store", func() (violation error) {
-		runWithSpareStores(t, func(s *scenario.Scenario, voters, spares []*testcluster.Node) {
-			sourceID, stopped, target := s.FindNodeID(voters[1]), voters[2], spares[0]
-			targetID := s.FindNodeID(target)
-			s.Require(stopped.Stop())
-			s.Require(s.MoveReplica(s.Context, []byte("a"), sourceID, targetID))
-			s.RestartNodes(target)
-			violation = s.WriteValues(s.WithTimeout(20*time.Second), "before", "a")
-			s.Require(stopped.Start())
-		})
-		return violation
+	runWithSpareStores(t, func(s *scenario.Scenario, voters, spares []*testcluster.Node) {
+		sourceID, stopped, target := s.FindNodeID(voters[1]), voters[2], spares[0]
+		targetID := s.FindNodeID(target)
+		s.Require(stopped.Stop())
+		s.Require(s.MoveReplica(s.Context, []byte("a"), sourceID, targetID))
+		s.RestartNodes(target)
+		s.Require(s.WriteValues(s.WithTimeout(20*time.Second), "before", "a"))
+		s.Require(stopped.Start())
 	})
 }

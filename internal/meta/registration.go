@@ -16,8 +16,8 @@ import (
 // maxNameSize bounds the addresses, zones and hold names that the replicated state stores.
 const maxNameSize = 512
 
-// minLiveContactCount heartbeats or registrations after a request show that their store runs. A process that has died before may still
-// have one of each in transit, but no more than that arrive apart: it repeats a call only after a timeout of downDelayMs or more.
+// minLiveContactCount heartbeats or registrations, less than downDelayMs apart, show that their store runs. One that has died may still
+// have calls in transit, but has repeated each only after a timeout of downDelayMs or more.
 const minLiveContactCount = 3
 
 // registerNode applies registration and returns the node's id.

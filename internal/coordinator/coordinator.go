@@ -38,9 +38,9 @@ type Coordinator struct {
 	outcomeKeys   keyedSemaphore[string]
 	bulkDeletes   bulkDeleteHistory
 
-	storeLatencies [256]latencyAverage  // By a hash of the node id. See getStoreLatency.
-	onePhaseCount  atomic.Int32         // The attempts in progress, from their first prewrite on.
-	commitProgress [1024]commitProgress // By a hash of the range id.
+	storeLatencies [256]latencyAverage // By a hash of the node id. See getStoreLatency.
+	onePhaseCount  atomic.Int32        // The attempts in progress, from their first prewrite on.
+	commitProgress sync.Map            // A *commitProgress for each kv.RangeID that the route cache has had.
 
 	lifetime context.Context
 	cancel   context.CancelFunc

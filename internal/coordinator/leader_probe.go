@@ -156,5 +156,9 @@ func (p *commitProgress) isResponsive(lockTTL time.Duration) bool {
 }
 
 func (c *Coordinator) getCommitProgress(route *routing.Route) *commitProgress {
-	return &c.commitProgress[route.Range.RangeId%kv.RangeID(len(c.commitProgress))]
+	progress, isFound := c.commitProgress.Load(route.Range.RangeId)
+	if !isFound {
+		progress, _ = c.commitProgress.LoadOrStore(route.Range.RangeId, &commitProgress{})
+	}
+	return progress.(*commitProgress)
 }

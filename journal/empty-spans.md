@@ -71,3 +71,15 @@ cost, and would help only the first poll after a change of leader, which therefo
 Full scans cost 8 to 26% more server CPU than in the previous release. The suspect was `Iterator.Stats`, which is called for each key, but it was
 1.5% of a scan's profile, and the finder 7%. Undoing the escape of a key with zeros was 20%, because it searched and copied once for each zero,
 and decoding a commit record 6%. Those two now have shorter paths, and the finder skips a call between adjacent rows.
+
+## More queues than spans
+
+One range with 300 deleted rows at the head of each queue, polled in turn, in the engine alone. Every poll returned its one row. The figures are of the fourth round, in one run.
+
+| Queues | Records that a poll meets | Time of a poll |
+| --- | --- | --- |
+| 200 | 1 | 10 µs |
+| 300 | 258 | 130 µs |
+| 500; 1,000 | 301 | 106; 151 µs |
+
+Beyond the 256 spans of a range, polls in a fixed order evict each other's spans, and cost about what the first poll does. Nothing was changed: the manual states the limit, and a split doubles it.

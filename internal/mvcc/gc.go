@@ -57,6 +57,7 @@ type garbagePass struct {
 	batch            *pebble.Batch
 	batchRecordCount uint64 // The records that batch deletes.
 	batchVersions    versionTotals
+	visitedVersions  versionTotals
 	deletedSize      int64
 	removedSize      int64        // The part of deletedSize that belongs to deleted rows.
 	oldestGarbageTS  kv.Timestamp // Among the records that stay. Only a full pass sees all of them.
@@ -110,6 +111,12 @@ func (r *Range) endPass(pass *garbagePass, isComplete bool) {
 			g.unqueued.addInterval(timestampInterval{pass.oldestGarbageTS, pass.covered.newestTS})
 		}
 		g.forgetWrites(pass.safePoint)
+		// Only a leader measures a range after a split. The result stays an estimate, because a pass that yields sees later writes.
+		if s := &r.statistics; s.isEstimate && r.span == pass.span && s.measurementCount == pass.statistics.measurementCount {
+			s.versions.subtractTotals(pass.statistics.versions)
+			s.versions.addTotals(pass.visitedVersions)
+			s.measurementCount++
+		}
 	}
 	r.statistics.oldestGarbageTS = min(g.unqueued.oldestTS, g.queue.oldestTS)
 }
@@ -225,6 +232,7 @@ func (p *garbagePass) visitVersion(recordKey, value []byte, isNewKey bool) error
 	if err := record.decode(value, commitTS); err != nil {
 		return err
 	}
+	p.visitedVersions.addVersion(recordKey, value, record.longValueSize)
 	switch {
 	case !isNewKey && p.newerTS <= p.safePoint:
 		p.deleteCommitRecord(recordKey, &record)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -40,7 +42,8 @@ type leader struct {
 	retentionFloor retentionFloor
 	witnesses      witnessState
 	confirmation   startConfirmation
-	lastTickOffset atomic.Int64 // The time from startTime to the last committed tick.
+	lastTickOffset atomic.Int64     // The time from startTime to the last committed tick.
+	tickMutex      syncutil.IOMutex // Keeps ticks from between the commands of recordRemovalWithoutLoss.
 
 	leaderOracle
 	leaderPlacement
@@ -76,7 +79,7 @@ type leaderPlacement struct {
 // startLeader starts the background work of term. Every entry of earlier terms is applied.
 func startLeader(m *member, term uint64) *leader {
 	current := m.machine.getState()
-	l := &leader{member: m, term: term, group: m.machine.group.Load(), startTime: time.Now()}
+	l := &leader{member: m, term: term, group: m.machine.group.Load(), startTime: time.Now(), tickMutex: syncutil.NewIOMutex()}
 	l.oracle = oracle.New(oracleGroup{l}, current.OracleBound, m.server.config.GetWallTime)
 	l.clock.uptime, l.clock.readTime = time.Duration(current.UptimeMs)*time.Millisecond, l.startTime
 	l.stores.restoreStores(current)
@@ -173,25 +176,34 @@ func (l *leader) checkCommits() error {
 func (l *leader) runTicks(ctx context.Context) {
 	l.server.logger.Info("leading the meta group", "term", l.term)
 	for {
-		current := l.getState()
-		tick := &pb.MetaTick{Sample: &pb.TimestampSample{Timestamp: l.oracle.Refresh()}}
-		tick.Sample.UptimeMs = l.clock.readUptimeMs()
-		tick.Positions, tick.DownStores = l.stores.listChanges(current, tick.Sample.UptimeMs)
-		tick.Positions = append(tick.Positions, l.listMemberPositions()...)
-		tick.RetentionFloorExpiryUptimeMs = l.retentionFloor.getExpiry(current)
-		tick.IsFirstRangeReported = l.hasRangeReport.Load()
-		if l.gcRound.findGap(current.ReadSafePoint) == nil {
-			tick.SettledTs = current.ReadSafePoint
-		}
-		tick.PausesHolds = l.checkWitnesses() != nil
-		// An unavailable range resolves no commit token, so tokens must not age meanwhile.
-		tick.PausesRetention = tick.PausesHolds || current.IsGCRoundStalled() || l.getSummary().UnavailableCount > 0
-		// The next tick repeats whatever a failed one held.
-		if l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Tick{Tick: tick}}) == nil {
-			l.lastTickOffset.Store(int64(time.Since(l.startTime)))
-		}
+		l.tickMutex.Lock()
+		_ = l.proposeTick(ctx, 0) // The next tick repeats whatever a failed one held.
+		l.tickMutex.Unlock()
 		if retry.Sleep(ctx, tickInterval) != nil {
 			return
 		}
 	}
+}
+
+// proposeTick does not list the store omittedID, which may be 0, as down. The caller holds tickMutex.
+func (l *leader) proposeTick(ctx context.Context, omittedID kv.NodeID) error {
+	current := l.getState()
+	tick := &pb.MetaTick{Sample: &pb.TimestampSample{Timestamp: l.oracle.Refresh()}}
+	tick.Sample.UptimeMs = l.clock.readUptimeMs()
+	tick.Positions, tick.DownStores = l.stores.listChanges(current, tick.Sample.UptimeMs)
+	tick.DownStores = slices.DeleteFunc(tick.DownStores, func(store *pb.DownStore) bool { return store.NodeId == omittedID })
+	tick.Positions = append(tick.Positions, l.listMemberPositions()...)
+	tick.RetentionFloorExpiryUptimeMs = l.retentionFloor.getExpiry(current)
+	tick.IsFirstRangeReported = l.hasRangeReport.Load()
+	if l.gcRound.findGap(current.ReadSafePoint) == nil {
+		tick.SettledTs = current.ReadSafePoint
+	}
+	tick.PausesHolds = l.checkWitnesses() != nil
+	// An unavailable range resolves no commit token, so tokens must not age meanwhile.
+	tick.PausesRetention = tick.PausesHolds || current.IsGCRoundStalled() || l.getSummary().UnavailableCount > 0
+	err := l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Tick{Tick: tick}})
+	if err == nil {
+		l.lastTickOffset.Store(int64(time.Since(l.startTime)))
+	}
+	return err
 }

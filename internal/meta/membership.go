@@ -72,10 +72,27 @@ func (l *leader) removeNode(ctx context.Context, request *pb.RemoveNodeRequest, 
 		}
 	}
 	if record != nil && !record.IsMeta && record.Phase != pb.NodePhase_NODE_PHASE_REMOVED && !current.IsActive(version.RemovalKeepsDisk) {
-		// RequestRemoval would give up the store's disk, so finishRemoval records the request once no range needs that disk.
-		return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_DrainNode{DrainNode: request.NodeId}})
+		return l.recordRemovalWithoutLoss(ctx, request.NodeId)
 	}
 	return l.recordRemovalRequest(ctx, request.NodeId)
+}
+
+// recordRemovalWithoutLoss is recordRemovalRequest before version.RemovalKeepsDisk. Until then, the command declares a store lost that
+// the preceding tick lists as down, so it follows a tick that omits nodeID. No other tick can come between two entries of this term.
+func (l *leader) recordRemovalWithoutLoss(ctx context.Context, nodeID kv.NodeID) error {
+	if err := l.tickMutex.LockWithContext(ctx); err != nil {
+		return err
+	}
+	defer l.tickMutex.Unlock()
+	if !l.getState().IsNodeLost(nodeID) { // The omission would end the declaration.
+		if err := l.proposeTick(ctx, nodeID); err != nil {
+			return err
+		}
+	}
+	if err := l.recordRemovalRequest(ctx, nodeID); err != nil {
+		return err
+	}
+	return l.proposeTick(ctx, 0) // The operator may declare the store lost next.
 }
 
 func (l *leader) recordRemovalRequest(ctx context.Context, nodeID kv.NodeID) error {
@@ -257,7 +274,7 @@ func (l *leader) changeMembers(ctx context.Context, addNodeID, removeNodeID kv.N
 }
 
 func (l *leader) finishRemoval(ctx context.Context, nodeID kv.NodeID) error {
-	// A removal that began under data format 1, or before version.RemovalKeepsDisk was active, has no record of its request.
+	// A removal that began under data format 1 has no record of its request.
 	if record := l.getState().GetNode(nodeID); record.Phase == pb.NodePhase_NODE_PHASE_DRAINING && !record.WasDrained {
 		if err := l.recordRemovalRequest(ctx, nodeID); err != nil {
 			return err

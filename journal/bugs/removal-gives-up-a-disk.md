@@ -6,8 +6,8 @@
 - **Cause:** the removal of a down store implied `declare-lost`, so that a waiting range could drain it. `status` advises `node remove` for any down store, and nothing warned.
 - **Fix:** a removal only drains. It finishes once every range has a confirmed leader without that store, so until then the store keeps its directory, responds if it
   returns, and can be declared lost. A store that an earlier removal gave up stays lost.
-- **Before the finalization,** members of the previous release apply the old command, and all must reach the same state. The leader therefore sends the older `drain_node`
-  command, and records the request when the removal finishes. If another directory takes the address of such a store meanwhile, the removed one can rejoin later. That loses nothing.
+- **Before the finalization,** members of the previous release apply the old command, and all must reach the same state. The leader therefore precedes it
+  with [a tick that does not list the store as down](unfinalized-removal-is-forgotten.md).
 - **Relatives,** found by reading:
 
   | Rule | Loss without it | Test |

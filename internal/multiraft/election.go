@@ -173,7 +173,8 @@ func (g *Group) startCampaign() bool {
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||
 		g.isSuspended(g.voters) || g.term < g.getForgottenTerm() || g.isBelowVoteFloor(lastTerm, g.lastIndex) {
-		if g.election.wasCampaignSkipped = true; g.loop.queryWindow.tryAddRequest(maxPendingQueryCount) {
+		g.election.wasCampaignSkipped = true
+		if g.loop.queryWindow.tryAddRequest(maxPendingQueryCount) {
 			g.queryMembers()
 		}
 		if g.entryCopyCount == 0 {

@@ -48,6 +48,7 @@ type fencer struct {
 	downNodeIDs           atomic.Pointer[[]kv.NodeID]
 	isStopping, isStopped atomic.Bool
 	needsPosition         atomic.Bool   // The next update is sent even if the record is unchanged.
+	areVotersRecorded     atomic.Bool   // Set once, by loadRecord. See hasBegunWithRecordedVoters.
 	recordedSequence      atomic.Uint64 // Of the position in the last update that was applied.
 
 	// Only Start and then runUpdates use the remaining fields.
@@ -76,6 +77,7 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 	}
 	f.storeResponse(response)
 	f.downNodeIDs.Store(&response.DownNodeIds)
+	f.areVotersRecorded.Store(hasBegunWithRecordedVoters(response))
 	for _, fence := range response.Record.GetFences() {
 		f.fences[fence.NodeId] = fence
 		h.getPeer(fence.NodeId).isFenced.Store(true)
@@ -297,7 +299,7 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 	if f.needsPosition.Swap(false) {
 		f.saved = nil
 	}
-	record := &pb.FenceRecord{NodeId: h.config.NodeID, PendingNodeIds: state.pendingNodeIDs}
+	record := &pb.FenceRecord{NodeId: h.config.NodeID, PendingNodeIds: state.pendingNodeIDs, AreVotersRecorded: h.areVotersRecorded()}
 	record.FloorNodeIds = slices.DeleteFunc(slices.Clone(state.pendingNodeIDs),
 		func(nodeID kv.NodeID) bool { return state.peers[nodeID].isRequired })
 	if mayExtend {

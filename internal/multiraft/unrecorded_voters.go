@@ -7,8 +7,8 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// A node of the previous release ends a change of the voters without the records of recorded_voters.go. Until meta reports that
-// none is left, a replica therefore looks for signs that its voters were replaced: in this file, and in hasUnknownMajority.
+// A node of the previous release ends a change of the voters without the records of recorded_voters.go. Unless meta had reported that
+// none is left before the comparison began, a replica therefore looks for signs that its voters were replaced: in this file, and in hasUnknownMajority.
 //
 // A store is removed once every group has committed a membership without it, so no restarted node waits for it. An old disk may
 // still list it. For example, B lists A, B and C, but A and B have since replaced A with D, and committed an entry with D. Only the
@@ -17,8 +17,12 @@ import (
 // Invariant: while a required peer has not answered, a replica whose newest known voters include a removed store is suspended. An
 // answer that names the current voters ends that.
 
-func (h *Host) areVotersRecorded() bool {
-	return h.fencer != nil && h.fencer.response.Load().GetAreVotersRecorded()
+func (h *Host) areVotersRecorded() bool { return h.fencer != nil && h.fencer.areVotersRecorded.Load() }
+
+// hasBegunWithRecordedVoters reports whether the comparison, which a start with response begins or continues, follows the finalization.
+// One that precedes it may concern a change that a leader of the previous release has ended.
+func hasBegunWithRecordedVoters(response *pb.UpdateFencesResponse) bool {
+	return response.AreVotersRecorded && (response.Record.GetAreVotersRecorded() || len(response.Record.GetPendingNodeIds()) == 0)
 }
 
 func (s *checkState) isRemoved(nodeID kv.NodeID) bool {

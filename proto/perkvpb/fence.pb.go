@@ -97,8 +97,10 @@ type FenceRecord struct {
 	WriterNonce uint64 `protobuf:"fixed64,310,opt,name=writer_nonce,json=writerNonce,proto3" json:"writer_nonce,omitempty"`
 	// Peers that were lost while the store required them after a restart, and have not answered it since. Ascending.
 	LostRequiredNodeIds []uint32 `protobuf:"varint,312,rep,packed,name=lost_required_node_ids,json=lostRequiredNodeIds,proto3" json:"lost_required_node_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The comparison with pending_node_ids has begun while UpdateFencesResponse.are_voters_recorded was true.
+	AreVotersRecorded bool `protobuf:"varint,250,opt,name=are_voters_recorded,json=areVotersRecorded,proto3" json:"are_voters_recorded,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FenceRecord) Reset() {
@@ -185,6 +187,13 @@ func (x *FenceRecord) GetLostRequiredNodeIds() []uint32 {
 		return x.LostRequiredNodeIds
 	}
 	return nil
+}
+
+func (x *FenceRecord) GetAreVotersRecorded() bool {
+	if x != nil {
+		return x.AreVotersRecorded
+	}
+	return false
 }
 
 // StopRecord is what a store saves on its own disk after a graceful stop.
@@ -523,7 +532,7 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\tPeerFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12?\n" +
 	"\rpeer_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\fpeerPosition\x12D\n" +
-	"\x10uncommitted_ends\x18\x03 \x03(\v2\x19.perkv.cluster.RaftLogEndR\x0funcommittedEnds\"\xbb\x02\n" +
+	"\x10uncommitted_ends\x18\x03 \x03(\v2\x19.perkv.cluster.RaftLogEndR\x0funcommittedEnds\"\xec\x02\n" +
 	"\vFenceRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
@@ -533,7 +542,8 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\n" +
 	"final_logs\x18\x06 \x01(\fR\tfinalLogs\x12\"\n" +
 	"\fwriter_nonce\x18\xb6\x02 \x01(\x06R\vwriterNonce\x124\n" +
-	"\x16lost_required_node_ids\x18\xb8\x02 \x03(\rR\x13lostRequiredNodeIds\"\xac\x01\n" +
+	"\x16lost_required_node_ids\x18\xb8\x02 \x03(\rR\x13lostRequiredNodeIds\x12/\n" +
+	"\x13are_voters_recorded\x18\xfa\x01 \x01(\bR\x11areVotersRecorded\"\xac\x01\n" +
 	"\n" +
 	"StopRecord\x12#\n" +
 	"\rfence_version\x18\x01 \x01(\x04R\ffenceVersion\x126\n" +

@@ -53,6 +53,7 @@ func (m *FenceRecord) CloneVT() *FenceRecord {
 	r.NodeId = m.NodeId
 	r.Version = m.Version
 	r.WriterNonce = m.WriterNonce
+	r.AreVotersRecorded = m.AreVotersRecorded
 	if rhs := m.Fences; rhs != nil {
 		tmpContainer := make([]*PeerFence, len(rhs))
 		for k, v := range rhs {
@@ -306,6 +307,9 @@ func (this *FenceRecord) EqualVT(that *FenceRecord) bool {
 		}
 	}
 	if string(this.FinalLogs) != string(that.FinalLogs) {
+		return false
+	}
+	if this.AreVotersRecorded != that.AreVotersRecorded {
 		return false
 	}
 	if this.WriterNonce != that.WriterNonce {
@@ -643,6 +647,18 @@ func (m *FenceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x13
 		i--
 		dAtA[i] = 0xb1
+	}
+	if m.AreVotersRecorded {
+		i--
+		if m.AreVotersRecorded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.FinalLogs) > 0 {
 		i -= len(m.FinalLogs)
@@ -1141,6 +1157,9 @@ func (m *FenceRecord) SizeVT() (n int) {
 	l = len(m.FinalLogs)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AreVotersRecorded {
+		n += 3
 	}
 	if m.WriterNonce != 0 {
 		n += 10
@@ -1714,6 +1733,26 @@ func (m *FenceRecord) UnmarshalVT(dAtA []byte) error {
 				m.FinalLogs = []byte{}
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreVotersRecorded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreVotersRecorded = bool(v != 0)
 		case 310:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WriterNonce", wireType)
@@ -3163,6 +3202,26 @@ func (m *FenceRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FinalLogs = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreVotersRecorded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreVotersRecorded = bool(v != 0)
 		case 310:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WriterNonce", wireType)

@@ -62,6 +62,7 @@ The rare losses thus need hundreds to thousands of seeds. A clean run of a few t
 | [A missed split blocks an election](bugs/missed-split-blocks-an-election.md) | Fixed |
 | [Voters miss a split and leave the left range](bugs/voter-misses-a-split-and-loses-its-parent.md) | Fixed |
 | [A lost leader sends a snapshot](bugs/lost-leader-sends-a-snapshot.md), with a kind that was written for it | Fixed |
+| [A restarted voter without a replica never votes](bugs/restarted-voter-without-a-replica-never-votes.md) | Fixed |
 | [A new voter waits for a stopped store](bugs/new-voter-awaits-a-stopped-store.md) | Fixed |
 
 About 7,900 schedules ran on 3 cores while the fixes landed. The last 1,100 found the old witness, so further runs may find more. 15 repeats of the 36 seeds of CI passed. No run of an hour has been made.

@@ -79,10 +79,13 @@ func (g *Group) awaitsMajority(voters *voterSet) bool {
 }
 
 func (g *Group) skipUnansweredTerms(termCount uint64) {
-	if g.skippedTerm.Load() != 0 || g.voters.isUnknown() {
-		return
+	if g.skippedTerm.Load() == 0 && !g.voters.isUnknown() {
+		g.skipTermsOfNewestVoters(g.host.peerCheck.state.Load(), termCount)
 	}
-	state := g.host.peerCheck.state.Load()
+}
+
+// skipTermsOfNewestVoters has no effect if each of those voters has answered. The replica has not skipped terms yet.
+func (g *Group) skipTermsOfNewestVoters(state *checkState, termCount uint64) {
 	voters := g.getNewestVoters(state, g.voters)
 	unansweredMask := state.selectVoters(voters, func(result peerResult) bool { return result.isSkipped || result.isAwaited() })
 	if voters.selfMask == 0 || unansweredMask == 0 {

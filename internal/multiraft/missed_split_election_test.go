@@ -18,7 +18,7 @@ func TestVoterThatNeverHadAReplicaDoesNotCountAsReplaced(t *testing.T) {
 				c.nodes[5].crash(simnet.CrashWithResets)
 				c.startNodes(5) // Its next process has the role of a store.
 				c.filterMessages(func(m *message) simnet.Action { return simnet.Action{Drop: kv.GetNodeID(m.to) == 5} })
-				checkNoError(t, c.bootstrapWithoutFifthReplica().proposeValue("value"))
+				checkNoError(t, c.bootstrapOnFirstNodes(4).proposeValue("value"))
 				restartedIDs := c.listNodeIDs(5, 6)
 				if restartsFifthNode {
 					restartedIDs = append(restartedIDs, 5)

@@ -132,7 +132,7 @@ func (g *Group) requestPromises() {
 	state := g.host.peerCheck.state.Load()
 	voters := g.getNewestVoters(state, g.voters)
 	requestMask, awaitedMask := uint64(0), state.getAwaitedMask(voters)
-	if g.lacksPromises(state, g.voters) {
+	if g.lacksPromises(state, voters) {
 		requestMask = g.getUnpromisedMask(state, voters) &^ awaitedMask
 	}
 	for i, p := range voters.peers {
@@ -147,6 +147,18 @@ func (g *Group) requestPromises() {
 			p.promiseRequests.addTerm(g.id, g.skippedTerm.Load(), missingReplicaID)
 			syncutil.SendSignal(p.queryWakeup)
 		}
+	}
+}
+
+// requestPromisesForVote follows a vote request that a suspension among reportedVoters has dropped. An uninitialized replica has no
+// election timeout, and gets its own voters only from a leader, so nothing else would request its promises.
+func (g *Group) requestPromisesForVote(state *checkState, reportedVoters *voterSet) {
+	switch {
+	case !g.voters.isUnknown() || !g.host.isRecovered.Load() || g.lacksAnswers(state, reportedVoters):
+	case g.skippedTerm.Load() == 0:
+		g.skipTermsOfNewestVoters(state, skippedTermCount)
+	default:
+		g.requestPromises()
 	}
 }
 

@@ -171,7 +171,11 @@ func (g *Group) isSuspendedAmongNewerVoters(candidateID kv.NodeID, membershipVer
 		return state.hasUnansweredPeer
 	}
 	if newest := g.getNewestVoters(state, g.voters); newest.version >= membershipVersion {
-		return g.isSuspendedIn(state, newest)
+		isSuspended := g.isSuspendedIn(state, newest)
+		if isSuspended {
+			g.requestPromisesForVote(state, newest)
+		}
+		return isSuspended
 	}
 	g.host.getPeer(candidateID).requestQuery()
 	return true

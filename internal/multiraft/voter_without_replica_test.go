@@ -10,10 +10,10 @@ import (
 	"github.com/perkv/perkv/internal/testutil/simnet"
 )
 
-// bootstrapWithoutFifthReplica creates group 1 with five voters on nodes 1 to 4, as a split does that node 5 has missed.
-func (c *testCluster) bootstrapWithoutFifthReplica() *listMachine {
+// bootstrapOnFirstNodes creates replicaCount replicas of group 1, which has five voters, as a split does that the others have missed.
+func (c *testCluster) bootstrapOnFirstNodes(replicaCount kv.NodeID) *listMachine {
 	state := listState{Index: InitialIndex, Term: InitialTerm, Membership: kv.NewMembership(1, 2, 3, 4, 5)}
-	for id := kv.NodeID(4); id > 0; id-- {
+	for id := replicaCount; id > 0; id-- {
 		checkNoError(c.t, c.getProcess(id).addGroup(1, state, id == 1))
 		checkNoError(c.t, c.getProcess(id).Flush())
 	}
@@ -33,7 +33,7 @@ func TestLostLeaderCompletesNoQuorumWithAVoterThatHadNoReplica(t *testing.T) {
 				Drop: from != 1 && to == 5 || isPartitioned.Load() && (from == 1 && (to == 3 || to == 4) || from != 1 && to == 1 && from != 5 && from != 2),
 			}
 		})
-		leader := c.bootstrapWithoutFifthReplica()
+		leader := c.bootstrapOnFirstNodes(4)
 		time.Sleep(2 * splitSnapshotDelayTicks * tickInterval)
 		isPartitioned.Store(true)
 		image := c.copyDisk(2)
@@ -81,5 +81,21 @@ func TestVoterWithoutAReplicaPromisesOnlyForAKnownReplicaID(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+// Nodes 4 and 5 have no replica, and restart beside the lost node 1. The two holders need the vote of one of them.
+func TestRestartedVotersWithoutAReplicaVoteBesideALostVoter(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.dropMessagesOf(4, 5)
+		checkNoError(t, c.bootstrapOnFirstNodes(3).proposeValue("value"))
+		for _, nodeID := range []kv.NodeID{1, 4, 5} {
+			c.nodes[nodeID].crash(simnet.CrashSilently)
+		}
+		c.lostNodeID.Store(1)
+		c.network.SetFilter(nil)
+		c.startNodes(4, 5)
+		checkValues(t, c.waitForLeader(1, 20*time.Second), "value")
 	})
 }

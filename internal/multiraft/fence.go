@@ -45,6 +45,7 @@ type fencer struct {
 	host                  *Host
 	wakeup                chan struct{}
 	response              atomic.Pointer[pb.UpdateFencesResponse] // The last one.
+	startRecord           atomic.Pointer[pb.FenceRecord]          // The one that loadRecord has read, or nil.
 	downNodeIDs           atomic.Pointer[[]kv.NodeID]
 	isStopping, isStopped atomic.Bool
 	needsPosition         atomic.Bool   // The next update is sent even if the record is unchanged.
@@ -110,6 +111,7 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 	if err := h.CheckPosition(response.RecordedPosition); err != nil {
 		return nil, err
 	}
+	f.startRecord.Store(response.Record)
 	return peers, f.recordPeersLostBeforeStart(isLogComplete)
 }
 
@@ -311,6 +313,9 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 	for _, nodeID := range slices.Sorted(maps.Keys(f.fences)) {
 		record.Fences = append(record.Fences, f.fences[nodeID])
 	}
+	if f.addCaughtUpGroups(state, record, f.saved) {
+		f.needsSync = true
+	}
 	if !isRoutineDue && f.hasOnlyRoutineChanges(record) {
 		record = f.saved
 	}
@@ -360,6 +365,7 @@ func addUnsyncedPeers(record, previous *pb.FenceRecord) *pb.FenceRecord {
 		return slices.Contains(r.PendingNodeIds, nodeID) && !slices.Contains(r.FloorNodeIds, nodeID)
 	}
 	extended := record.CloneVT()
+	extended.CaughtUpGroupIds, extended.FencedAwaitedNodeIds = nil, nil
 	extended.PendingNodeIds = slices.Compact(pendingIDs)
 	extended.FloorNodeIds = slices.DeleteFunc(slices.Clone(extended.PendingNodeIds),
 		func(nodeID kv.NodeID) bool { return needsAnswer(record, nodeID) || needsAnswer(previous, nodeID) })

@@ -22,7 +22,7 @@ import (
 // required voter also needs promises (term_promises.go), and a large group discounts provisional ends (provisional_ends.go)
 // and lost voters (lost_voters.go). A leader or candidate must have answered too (unanswered_leader.go), and unapplied
 // voters count as well (unapplied_memberships.go). Replaced voters have no quorum (recorded_voters.go), except before an upgrade is
-// finalized (unrecorded_voters.go). isSuspendedIn makes the decision. Package restartmodel checks the rules for fixed voters.
+// finalized (unrecorded_voters.go). isSuspendedIn makes the decision, and caught_up_groups.go limits what a replica reports. Package restartmodel checks the rules for fixed voters.
 
 const (
 	positionQueryTimeout     = time.Second

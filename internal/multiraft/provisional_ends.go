@@ -23,7 +23,7 @@ func (g *Group) describeRecovery(voters *voterSet, end *pb.RaftLogEnd) {
 	state, isDiskConfirmed := g.host.peerCheck.state.Load(), g.host.config.IsDiskConfirmed
 	mayBeOld := isDiskConfirmed == nil || !isDiskConfirmed()
 	isSuspended := mayBeOld && g.isSuspendedIn(state, voters)
-	end.AwaitsVoter = isSuspended && state.getAwaitedMask(g.getNewestVoters(state, voters)) != 0
+	end.AwaitsVoter = isSuspended && g.mayShareLostEntries(state, g.getNewestVoters(state, voters))
 	end.CurrentTerm = max(end.CurrentTerm, state.reportedTerms[g.id]) // The loop may not have adopted that term yet.
 	hasOmittedFloor := state.raiseToFloors(voters.membership, end)
 	end.IsSuspended = isSuspended || mayBeOld && hasOmittedFloor

@@ -99,8 +99,11 @@ type FenceRecord struct {
 	LostRequiredNodeIds []uint32 `protobuf:"varint,312,rep,packed,name=lost_required_node_ids,json=lostRequiredNodeIds,proto3" json:"lost_required_node_ids,omitempty"`
 	// The comparison with pending_node_ids has begun while UpdateFencesResponse.are_voters_recorded was true.
 	AreVotersRecorded bool `protobuf:"varint,250,opt,name=are_voters_recorded,json=areVotersRecorded,proto3" json:"are_voters_recorded,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Groups of five or more voters whose replicas have caught up without fenced_awaited_node_ids. Ascending.
+	CaughtUpGroupIds     []uint64 `protobuf:"varint,251,rep,packed,name=caught_up_group_ids,json=caughtUpGroupIds,proto3" json:"caught_up_group_ids,omitempty"`
+	FencedAwaitedNodeIds []uint32 `protobuf:"varint,252,rep,packed,name=fenced_awaited_node_ids,json=fencedAwaitedNodeIds,proto3" json:"fenced_awaited_node_ids,omitempty"` // Pending peers that have not responded, and have a fence in this record.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FenceRecord) Reset() {
@@ -194,6 +197,20 @@ func (x *FenceRecord) GetAreVotersRecorded() bool {
 		return x.AreVotersRecorded
 	}
 	return false
+}
+
+func (x *FenceRecord) GetCaughtUpGroupIds() []uint64 {
+	if x != nil {
+		return x.CaughtUpGroupIds
+	}
+	return nil
+}
+
+func (x *FenceRecord) GetFencedAwaitedNodeIds() []uint32 {
+	if x != nil {
+		return x.FencedAwaitedNodeIds
+	}
+	return nil
 }
 
 // StopRecord is what a store saves on its own disk after a graceful stop.
@@ -532,7 +549,7 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\tPeerFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12?\n" +
 	"\rpeer_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\fpeerPosition\x12D\n" +
-	"\x10uncommitted_ends\x18\x03 \x03(\v2\x19.perkv.cluster.RaftLogEndR\x0funcommittedEnds\"\xec\x02\n" +
+	"\x10uncommitted_ends\x18\x03 \x03(\v2\x19.perkv.cluster.RaftLogEndR\x0funcommittedEnds\"\xd4\x03\n" +
 	"\vFenceRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
@@ -543,7 +560,9 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"final_logs\x18\x06 \x01(\fR\tfinalLogs\x12\"\n" +
 	"\fwriter_nonce\x18\xb6\x02 \x01(\x06R\vwriterNonce\x124\n" +
 	"\x16lost_required_node_ids\x18\xb8\x02 \x03(\rR\x13lostRequiredNodeIds\x12/\n" +
-	"\x13are_voters_recorded\x18\xfa\x01 \x01(\bR\x11areVotersRecorded\"\xac\x01\n" +
+	"\x13are_voters_recorded\x18\xfa\x01 \x01(\bR\x11areVotersRecorded\x12.\n" +
+	"\x13caught_up_group_ids\x18\xfb\x01 \x03(\x04R\x10caughtUpGroupIds\x126\n" +
+	"\x17fenced_awaited_node_ids\x18\xfc\x01 \x03(\rR\x14fencedAwaitedNodeIds\"\xac\x01\n" +
 	"\n" +
 	"StopRecord\x12#\n" +
 	"\rfence_version\x18\x01 \x01(\x04R\ffenceVersion\x126\n" +

@@ -32,8 +32,7 @@ var (
 )
 
 const (
-	// defaultKindNames omits range-outage, which now and then meets a wait of docs/known-issues.md, and range-missed-split, whose
-	// finds have their own tests.
+	// defaultKindNames omits the kinds that only longer runs need.
 	defaultKindNames = "range-rollback,range-former-voters,meta-rollback,meta-outage"
 	seedTimeout      = 3 * time.Minute // Of real time.
 	maxOutputSize    = 8 << 10
@@ -44,6 +43,7 @@ var kinds = []scheduleKind{
 	{"range-rollback", false, runRollback},
 	{"range-former-voters", false, runFormerVoters},
 	{"range-missed-split", false, runMissedSplit},
+	{"range-second-crash", false, runSecondCrash},
 	{"meta-rollback", true, runRollback},
 	{"range-outage", false, runOutages},
 	{"meta-outage", true, runOutages},

@@ -7,7 +7,6 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -65,24 +64,24 @@ func TestLostStoreBesideOneRestartOfFiveIsNoIncident(t *testing.T) {
 	})
 }
 
-// The first store had caught up before its second crash, but no record says so.
+// The first store had caught up before its second crash. One or all of the other running stores crash with it.
 func TestTwoStoresRestartBesideOneThatOneOfThemStillAwaits(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a store of five awaits an absent one even after it has caught up", func() (violation error) {
-		runWithFiveReplicas(t, func(s *scenario.Scenario) {
-			stores, absentID := restartBesideAnAbsentStore(s)
-			cutPowerOfNodes(stores[:2]...)
-			s.RestartNodes(stores[:2]...)
-			if violation = s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"); violation != nil {
-				s.WaitForProblem(fmt.Sprintf("`perkv node declare-lost %d`", absentID))
-				s.Require(declareNodeLost(s, absentID))
-				s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
-			}
-			s.Require(stores[4].Start())
+	for _, crashCount := range []int{2, 4} {
+		t.Run(fmt.Sprint("crash_count=", crashCount), func(t *testing.T) {
+			runWithFiveReplicas(t, func(s *scenario.Scenario) {
+				stores, _ := restartBesideAnAbsentStore(s)
+				for range 2 {
+					cutPowerOfNodes(stores[:crashCount]...)
+					s.RestartNodes(stores[:crashCount]...)
+					s.Require(s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"))
+					time.Sleep(2 * time.Second) // The first store catches up again.
+				}
+				s.Require(stores[4].Start())
+			})
 		})
-		return violation
-	})
+	}
 }
 
 // Two lost stores are a write quorum, and may be the only ones that could reveal old disks. One is not.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"reflect"
 	"strconv"
 	"strings"
@@ -18,6 +19,18 @@ func listMappers() []kong.Option {
 		mappers = append(mappers, kong.KindMapper(kind, kong.MapperFunc(decodeInteger)))
 	}
 	return mappers
+}
+
+// rejectIgnoredVariables fails if an absent flag with the tag rejectenv has its variable set. An inherited variable must not select
+// such a step, but a caller who has set it on purpose must not lose that step silently.
+func rejectIgnoredVariables(command *kong.Context) error {
+	for _, flag := range command.Flags() {
+		variable := "PERKV_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if _, isSet := os.LookupEnv(variable); isSet && flag.Tag.Has("rejectenv") && !flag.Set {
+			return fmt.Errorf("%s is set, but --%s has no variable: pass the flag, or unset the variable", variable, flag.Name)
+		}
+	}
+	return nil
 }
 
 // popArgument returns the next argument, byte for byte. With hyphen-prefixed parameters, kong would return the end of the command

@@ -136,3 +136,20 @@ func TestFlagsThatSelectAnIrreversibleStepHaveNoVariable(t *testing.T) {
 		t.Errorf("%q have a variable or are absent: expected flags without one", remaining)
 	}
 }
+
+func TestVariableOfAnIrreversibleStepIsRejectedInsteadOfIgnored(t *testing.T) {
+	for variable, command := range map[string]struct{ arguments, flag []string }{
+		"PERKV_SOURCE_ENDPOINTS": {[]string{"promote"}, []string{"--source-endpoints", "invalid"}},
+		"PERKV_MIN_TIMESTAMP":    {[]string{"recover", "meta"}, []string{"--min-timestamp", "1"}},
+		"PERKV_UNREGISTER":       {[]string{"backup", "--output", t.TempDir()}, []string{"--unregister"}},
+	} {
+		t.Setenv(variable, "1")
+		for _, flag := range [][]string{nil, command.flag} {
+			// The address is invalid, so that no connection is attempted.
+			err := runCommandLine(t.Context(), slices.Concat(command.arguments, flag, []string{"--endpoints", "invalid", "--timeout", "1ms"}))
+			if err == nil || strings.Contains(err.Error(), variable) != (flag == nil) {
+				t.Errorf("%q with flag=%q has the error %v: expected one about %s only without the flag", command.arguments, flag, err, variable)
+			}
+		}
+	}
+}

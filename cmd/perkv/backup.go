@@ -26,7 +26,7 @@ type backupCommand struct {
 	FullInterval time.Duration `default:"24h" help:"With --follow, the time between two base backups."`
 	Retention    time.Duration `default:"840h" help:"With --follow, how far back a restore can go. Older objects are deleted."`
 	HoldTTL      time.Duration `name:"hold-ttl" default:"24h" help:"With --follow, how long the cluster keeps its changes for a backup that makes no progress."`
-	Unregister   bool          `env:"-" help:"Make the cluster forget a stopped continuous backup, and release its hold. The objects remain."`
+	Unregister   bool          `env:"-" rejectenv:"" help:"Make the cluster forget a stopped continuous backup, and release its hold. The objects remain."`
 	bulkFlags
 }
 

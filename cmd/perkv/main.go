@@ -108,6 +108,9 @@ func runCommandLine(ctx context.Context, arguments []string) error {
 		arguments = []string{"--help"}
 	}
 	command, err := parser.Parse(arguments)
+	if err == nil {
+		err = rejectIgnoredVariables(command)
+	}
 	if err != nil {
 		return configurationError{fmt.Errorf("%w (see --help)", err)}
 	}

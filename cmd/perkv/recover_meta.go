@@ -14,7 +14,7 @@ import (
 
 type recoverMetaCommand struct {
 	Stores         commaList     `placeholder:"ADDRESS" help:"Addresses of the running stores. Needed unless a surviving member knows them."`
-	MinTimestamp   timestampFlag `env:"-" placeholder:"TS" help:"A timestamp or time above all that were issued, if too few stores can prove one."`
+	MinTimestamp   timestampFlag `env:"-" rejectenv:"" placeholder:"TS" help:"A timestamp or time above all that were issued, if too few stores can prove one."`
 	AcceptDataLoss bool          `env:"-" help:"Replace the meta group. Without it, the command only shows the plan."`
 	connectionFlags
 	outputFlags

@@ -128,7 +128,7 @@ func (c *restoreCommand) followBackup(ctx context.Context, session *admin.Sessio
 
 type promoteCommand struct {
 	NoWait               bool          `env:"-" help:"Promote at once, without the commits that 'perkv restore --follow' has yet to apply, or that a recovery has lost."`
-	SourceEndpoints      commaList     `env:"-" help:"Addresses of the old primary's meta members. Makes that cluster read-only for ever, and then promotes with all of its commits."`
+	SourceEndpoints      commaList     `env:"-" rejectenv:"" help:"Addresses of the old primary's meta members. Makes that cluster read-only for ever, and then promotes with all of its commits."`
 	SourceCertsDirectory string        `type:"path" placeholder:"DIR" help:"Certificates for --source-endpoints. Default: --certs-directory."`
 	RetryTimeout         time.Duration `default:"2m" help:"Time without progress after which the command fails."`
 	connectionFlags

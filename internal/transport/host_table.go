@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,12 @@ import (
 	"golang.org/x/sync/singleflight"
 )
 
-// maxRefreshWait is the time for which a dial waits for a look-up, if its name has had IP addresses before.
-const maxRefreshWait = 200 * time.Millisecond
+const (
+	// maxRefreshWait is the time for which a dial waits for a look-up, if its name has had IP addresses before.
+	maxRefreshWait = 200 * time.Millisecond
+	// nextHostDelay separates the dials to the IP addresses of one name, unless the earlier one fails sooner.
+	nextHostDelay = 200 * time.Millisecond
+)
 
 // hostTable resolves the host names of a Pool. A look-up outlasts the dial that has started it, because the system's resolver
 // tries its second name server only after seconds.
@@ -56,6 +61,8 @@ func (p *Pool) resolveHost(host string) ([]string, error) {
 	select {
 	case result := <-p.startLookup(host):
 		err = result.Err
+	case <-p.ctx.Done(): // The system's resolver does not notice a cancellation.
+		err = p.ctx.Err()
 	case <-timeout:
 		err = fmt.Errorf("look up host %q: no name server has responded yet", host)
 	}
@@ -65,20 +72,50 @@ func (p *Pool) resolveHost(host string) ([]string, error) {
 	return nil, err
 }
 
-// dialHosts returns a connection to the first of hosts that accepts one at the port of address, or the first error.
+type dialResult struct {
+	socket net.Conn
+	err    error
+}
+
+// dialHosts returns a connection to the first of hosts that accepts one at the port of address, or the first error. The dials overlap,
+// so that an IP address that drops packets delays the others only briefly.
 func (p *Pool) dialHosts(hosts []string, address string) (net.Conn, error) {
-	_, port, firstError := net.SplitHostPort(address)
-	if firstError != nil {
-		return nil, firstError
+	_, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
 	}
-	for _, host := range hosts {
-		ctx, cancel := context.WithTimeout(p.ctx, dialTimeout)
-		socket, err := p.config.Network.Dial(ctx, net.JoinHostPort(host, port))
-		if cancel(); err == nil {
-			return socket, nil
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	results := make(chan dialResult)
+	dialHost := func(host string) {
+		dialCtx, cancelDial := context.WithTimeout(ctx, dialTimeout)
+		defer cancelDial()
+		socket, err := p.config.Network.Dial(dialCtx, net.JoinHostPort(host, port))
+		select {
+		case results <- dialResult{socket, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = socket.Close()
+			}
 		}
-		if firstError == nil {
-			firstError = err
+	}
+	var firstError error
+	for pendingCount := 0; len(hosts) > 0 || pendingCount > 0; {
+		var nextDial <-chan time.Time
+		if len(hosts) > 0 {
+			host := hosts[0]
+			p.goroutines.Go(func() { dialHost(host) })
+			hosts, pendingCount, nextDial = hosts[1:], pendingCount+1, time.After(nextHostDelay)
+		}
+		select {
+		case result := <-results:
+			if result.err == nil {
+				return result.socket, nil
+			}
+			firstError, pendingCount = cmp.Or(firstError, result.err), pendingCount-1
+		case <-nextDial:
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 	return nil, firstError

@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -54,10 +55,33 @@ func TestKnownHostIsDialedWhileNoNameServerResponds(t *testing.T) {
 	})
 }
 
-func TestDialReachesTheSecondAddressOfAName(t *testing.T) {
+func TestDialReachesTheLastAddressOfANameWithinASecond(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.network.BlockDials("caller", "first")
-		_, peer := startNamedPeer(t, f, "first server", 0, false)
-		requireNoError(t, callEcho(t, peer, "a", 0))
+		f.network.BlockDials("caller", "blocked")
+		_, peer := startNamedPeer(t, f, "blocked blocked refusing blocked server", 0, false)
+		requireNoError(t, callEcho(t, peer, "a", time.Second))
 	})
+}
+
+// uncancellableNameServer ignores the context, as the system's resolver does while it waits for a response.
+type uncancellableNameServer struct{ transport.Network }
+
+func (uncancellableNameServer) LookupHost(context.Context, string) ([]string, error) {
+	time.Sleep(secondServerDelay)
+	return []string{"server"}, nil
+}
+
+func TestCloseDoesNotWaitForALookup(t *testing.T) {
+	for _, age := range []time.Duration{time.Second, secondServerDelay + 3*time.Second} { // That of the dial, and that of the connection.
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			defer time.Sleep(secondServerDelay)
+			pool := startPool(t, transport.PoolConfig{Network: uncancellableNameServer{f.network.GetHost("caller")}})
+			startCall(pool.GetPeer("node.example:1", transport.LaneRequest), methodEcho, nil)
+			time.Sleep(age)
+			startTime := time.Now()
+			if pool.Close(); time.Since(startTime) > 0 {
+				t.Errorf("Close took %v at age=%v: expected no wait", time.Since(startTime), age)
+			}
+		})
+	}
 }

@@ -25,7 +25,7 @@ func (p *Peer) watchHostName(ctx context.Context, remote net.Addr, abort context
 	}
 	p.pool.goroutines.Go(func() {
 		for startTime := time.Now(); retry.Sleep(ctx, max(time.Since(startTime)/2, minResolutionInterval)) == nil; {
-			if p.hasHostNameMoved(name, remoteHost) {
+			if p.hasHostNameMoved(ctx, name, remoteHost) {
 				abort(errStaleAddress)
 			}
 		}
@@ -33,10 +33,14 @@ func (p *Peer) watchHostName(ctx context.Context, remote net.Addr, abort context
 }
 
 // hasHostNameMoved also requires a server at the new IP address, because an operator may change a name before moving its node.
-func (p *Peer) hasHostNameMoved(name, remoteHost string) bool {
-	result := <-p.pool.startLookup(name)
-	hosts := result.Val.([]string)
-	if result.Err != nil || slices.Contains(hosts, remoteHost) {
+func (p *Peer) hasHostNameMoved(ctx context.Context, name, remoteHost string) bool {
+	var hosts []string
+	select {
+	case result := <-p.pool.startLookup(name):
+		hosts = result.Val.([]string)
+	case <-ctx.Done():
+	}
+	if len(hosts) == 0 || slices.Contains(hosts, remoteHost) {
 		return false
 	}
 	socket, err := p.pool.dialHosts(hosts, p.address)

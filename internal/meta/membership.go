@@ -49,7 +49,12 @@ func (l *leader) joinCluster(
 	}
 	// The registration would replace the member at that address, which would then join again and replace the caller.
 	for _, answer := range l.server.probeMembers(ctx, []string{request.Node.Address}) {
-		if holder := answer.GetMember(); holder != nil && holder.RegistrationToken != request.Node.RegistrationToken {
+		switch holder := answer.GetMember(); {
+		case holder == nil || holder.RegistrationToken == request.Node.RegistrationToken:
+		case holder.Address != answer.address:
+			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the meta member %s responds at %s: wait until that host name is current, or give "+
+				"each member its own --advertise address", holder.Address, answer.address)
+		default:
 			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
 				"another meta member is running at %s: give each member its own --advertise address", answer.address)
 		}

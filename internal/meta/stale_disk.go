@@ -76,8 +76,8 @@ func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *
 	}
 	for record := range logged.ListMembers() {
 		if record.NodeId != nodeID && isVoter(logged.Membership, record.NodeId) &&
-			!slices.ContainsFunc(answers, func(p probe) bool { return p.address == record.Address && p.err == nil }) {
-			return nil // That voter may be intact.
+			!slices.ContainsFunc(answers, func(p probe) bool { return p.GetMember().GetAddress() == record.Address }) {
+			return nil // That voter may be intact, even if another member responds under its host name.
 		}
 	}
 	stores, positions := s.queryWitnesses(ctx, logged), holder.CallerPositions

@@ -80,19 +80,22 @@ func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *
 			return nil // That voter may be intact, even if another member responds under its host name.
 		}
 	}
-	stores, positions := s.queryWitnesses(ctx, logged), holder.CallerPositions
+	stores := s.queryWitnesses(ctx, logged)
 	if !logged.HasIntactWitnesses(func(id kv.NodeID) bool { return stores[id] != nil },
 		func(id kv.NodeID) bool { return stores[id].GetIsRegistered() }) {
 		return nil
 	}
+	var witnessed *pb.EntryId
+	var savedPositions []*pb.LogPosition
 	for _, answer := range stores {
-		if kv.CompareEntries(holder.LastEntry, answer.GetWitnessedEntry()) < 0 {
-			return nil
-		}
-		positions = append(positions, answer.GetPositions()...)
+		witnessed = slices.MaxFunc([]*pb.EntryId{witnessed, answer.GetWitnessedEntry()}, kv.CompareEntries)
+		savedPositions = append(savedPositions, answer.GetPositions()...)
+	}
+	if !holder.containsEntry(witnessed) || holder.recordsOtherIncarnations(savedPositions) {
+		return nil
 	}
 	record := &pb.ResumptionRecord{VoteFloor: holder.LastEntry}
-	for _, position := range positions {
+	for _, position := range slices.Concat(holder.CallerPositions, savedPositions) {
 		if position.NodeId == nodeID {
 			record.IncarnationOffset = max(record.IncarnationOffset, position.Incarnation+incarnationMargin)
 			record.SequenceOffset = max(record.SequenceOffset, position.Sequence+sequenceMargin)
@@ -105,6 +108,33 @@ func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *
 		return &resumption{record, replacement}
 	}
 	return nil
+}
+
+// containsEntry reports whether the responder's log has entry, which may be nil. A later term does not prove that: a member that lagged
+// may have got it from a second history, which old disks wrote with it.
+func (p probe) containsEntry(entry *pb.EntryId) bool {
+	return entry.GetIndex() == 0 || slices.ContainsFunc(append(slices.Clip(p.TermEnds), p.LastEntry), func(end *pb.EntryId) bool {
+		return end.Term == entry.Term && end.Index >= entry.Index
+	})
+}
+
+// recordsOtherIncarnations reports whether the responder's state has another incarnation of a peer than the newest of saved. A second
+// history can repeat the term of an entry, but it starts with a restart that no witness has saved.
+func (p probe) recordsOtherIncarnations(saved []*pb.LogPosition) bool {
+	logged, newestByNodeID := state.State{MetaState: p.LoggedState}, map[kv.NodeID]*pb.LogPosition{}
+	for _, position := range saved {
+		if state.IsPositionAhead(position, newestByNodeID[position.NodeId]) {
+			newestByNodeID[position.NodeId] = position
+		}
+	}
+	for nodeID, newest := range newestByNodeID {
+		recorded := logged.GetPosition(nodeID)
+		hasResumed := newest.Incarnation >= recorded.GetIncarnation()+incarnationMargin // It saves its start without a leader.
+		if nodeID != p.Member.GetNodeId() && isVoter(logged.Membership, nodeID) && recorded.GetNonce() != newest.Nonce && !hasResumed {
+			return true
+		}
+	}
+	return false
 }
 
 // queryWitnesses returns the answer of each witness, or nil for a failed call.
@@ -134,6 +164,7 @@ func (m *member) answerStaleMember(ctx context.Context, response *pb.ProbeMember
 			return
 		}
 		response.LoggedState, response.LastEntry = m.describeLoggedState(), m.host.GetLastEntry(groupID)
+		response.TermEnds = m.host.ListTermEnds(groupID)
 	}
 }
 

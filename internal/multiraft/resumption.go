@@ -31,3 +31,23 @@ func (h *Host) GetLastEntry(groupID uint64) *pb.EntryId {
 	}
 	return &pb.EntryId{Term: end.Term, Index: end.Index}
 }
+
+// ListTermEnds returns the last entry of each term in the log of groupID, newest first, or nil if the host has stopped. It includes
+// the term of the last truncated entry.
+func (h *Host) ListTermEnds(groupID uint64) []*pb.EntryId {
+	var ends []*pb.EntryId
+	if h.visitGroups(func(g *Group) {
+		for index := g.lastIndex; g.id == groupID && index > 0; index-- {
+			term, err := g.log.Term(index)
+			if err != nil {
+				return
+			}
+			if len(ends) == 0 || ends[len(ends)-1].Term != term {
+				ends = append(ends, &pb.EntryId{Term: term, Index: index})
+			}
+		}
+	}) != nil {
+		return nil
+	}
+	return ends
+}

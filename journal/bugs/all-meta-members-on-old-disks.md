@@ -26,7 +26,8 @@ acknowledged entry, such a member now deletes its log, and takes that member's c
 every recorded one. The second history has acknowledged nothing. No message or format is new. A crash during these few writes leaves a disk that counts as corrupt. That member joins again once the other has
 resumed. If both crash then, meta needs `perkv recover meta`, as before.
 
-**Later cases**, each with its own file: [empty stores clear the saved positions](empty-stores-clear-unverified-starts.md),
+**Later cases**, each with its own file: [a lagging member proves a second history](lagging-member-proves-a-second-history.md),
+[empty stores clear the saved positions](empty-stores-clear-unverified-starts.md),
 [an empty](empty-store-confirms-old-meta-disks.md) or [a lagging store](lagging-stores-confirm-old-meta-disks.md) counts as the first answer, and
 [images from an unconfirmed start did not resume](unverified-meta-images-do-not-resume.md).
 

@@ -2165,6 +2165,7 @@ type ProbeMemberResponse struct {
 	// The remaining fields answer a request with is_disk_stale.
 	IsLeaderConfirmed bool         `protobuf:"varint,41,opt,name=is_leader_confirmed,json=isLeaderConfirmed,proto3" json:"is_leader_confirmed,omitempty"`
 	LastEntry         *EntryId     `protobuf:"bytes,42,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // Absent unless the receiver has verified its disk.
+	TermEnds          []*EntryId   `protobuf:"bytes,253,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`   // Only with last_entry. The last entry of each term that the receiver's log still has.
 	Version           *NodeVersion `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2371,6 +2372,13 @@ func (x *ProbeMemberResponse) GetIsLeaderConfirmed() bool {
 func (x *ProbeMemberResponse) GetLastEntry() *EntryId {
 	if x != nil {
 		return x.LastEntry
+	}
+	return nil
+}
+
+func (x *ProbeMemberResponse) GetTermEnds() []*EntryId {
+	if x != nil {
+		return x.TermEnds
 	}
 	return nil
 }
@@ -2733,7 +2741,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vleader_term\x18x \x01(\x04R\n" +
 	"leaderTerm\x12\x19\n" +
 	"\aaddress\x18\xfa\x01 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tvoter_ids\x18\xfb\x01 \x03(\x04R\bvoterIds\"\xe1\t\n" +
+	"\tvoter_ids\x18\xfb\x01 \x03(\x04R\bvoterIds\"\x97\n" +
+	"\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -2766,6 +2775,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x13is_leader_confirmed\x18) \x01(\bR\x11isLeaderConfirmed\x125\n" +
 	"\n" +
 	"last_entry\x18* \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\x124\n" +
+	"\tterm_ends\x18\xfd\x01 \x03(\v2\x16.perkv.cluster.EntryIdR\btermEnds\x124\n" +
 	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversionJ\x04\bF\x10G\"\x81\x01\n" +
 	"\x13JoinClusterResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
@@ -2923,15 +2933,16 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	10, // 65: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
 	46, // 66: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
 	46, // 67: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	38, // 68: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 69: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	28, // 70: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
-	47, // 71: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	46, // 68: perkv.cluster.ProbeMemberResponse.term_ends:type_name -> perkv.cluster.EntryId
+	38, // 69: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 70: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	28, // 71: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
+	47, // 72: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }

@@ -889,6 +889,13 @@ func (m *ProbeMemberResponse) CloneVT() *ProbeMemberResponse {
 		copy(tmpContainer, rhs)
 		r.UnconfirmingStoreIds = tmpContainer
 	}
+	if rhs := m.TermEnds; rhs != nil {
+		tmpContainer := make([]*EntryId, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TermEnds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2621,6 +2628,23 @@ func (this *ProbeMemberResponse) EqualVT(that *ProbeMemberResponse) bool {
 	}
 	if this.StateCapacity != that.StateCapacity {
 		return false
+	}
+	if len(this.TermEnds) != len(that.TermEnds) {
+		return false
+	}
+	for i, vx := range this.TermEnds {
+		vy := that.TermEnds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &EntryId{}
+			}
+			if q == nil {
+				q = &EntryId{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if this.CertificateFault != that.CertificateFault {
 		return false
@@ -4977,6 +5001,20 @@ func (m *ProbeMemberResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if len(m.TermEnds) > 0 {
+		for iNdEx := len(m.TermEnds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TermEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xf
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if m.StateCapacity != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateCapacity))
 		i--
@@ -6425,6 +6463,12 @@ func (m *ProbeMemberResponse) SizeVT() (n int) {
 	}
 	if m.StateCapacity != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateCapacity))
+	}
+	if len(m.TermEnds) > 0 {
+		for _, e := range m.TermEnds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	l = len(m.CertificateFault)
 	if l > 0 {
@@ -12342,6 +12386,40 @@ func (m *ProbeMemberResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 253:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermEnds = append(m.TermEnds, &EntryId{})
+			if err := m.TermEnds[len(m.TermEnds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 270:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertificateFault", wireType)
@@ -18757,6 +18835,40 @@ func (m *ProbeMemberResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 253:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermEnds = append(m.TermEnds, &EntryId{})
+			if err := m.TermEnds[len(m.TermEnds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 270:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertificateFault", wireType)

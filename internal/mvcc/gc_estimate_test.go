@@ -14,9 +14,8 @@ func TestFullPassCorrectsTheTotalsOfAnUnevenSplit(t *testing.T) {
 	f.Range = parts[2]
 	f.engine.queueBudget.availableSize.Store(0)
 	f.write(20, puts[0])
-	if visitedCount := f.countPassRecords(21); visitedCount < largeRowCount {
-		t.Fatalf("visited_count=%d: expected a full pass of a range that seems small", visitedCount)
-	}
+	f.deleteGarbageAt(21) // The pass is full, because the range seems small.
+	f.expectRecordCount(columnWrite, largeRowCount)
 	if count := f.getStatistics().versions.count; count != largeRowCount {
 		t.Errorf("version_count=%d: expected %d", count, largeRowCount)
 	}

@@ -26,6 +26,7 @@ const (
 
 const (
 	markerLayout     = "cluster_id=%s timestamp=%d run=%s"
+	divisionLayout   = " divided_ts=%d" // Its position makes cluster version 2 reject the marker, which could finish on a part of a commit.
 	protectionLayout = " restore_ts=%d stage=%s applied_ts=%d safe_point=%d"
 	taskLayout       = " mode=%s target_ts=%d backup_id=%s" // Cluster version 2 ignores it.
 )
@@ -44,12 +45,18 @@ type marker struct {
 	restoreTS kv.Timestamp
 	stage     string
 	appliedTS kv.Timestamp // It is 0 in stageBase.
+	// dividedTS is 0 unless the commit at that timestamp, the first after appliedTS, may be partly applied. Only stageLog, which has
+	// no readers, divides a commit.
+	dividedTS kv.Timestamp
 	safePoint kv.Timestamp // From stageStandby on, the cluster's own timestamp below which its history is discarded.
 	task      restoreTask
 }
 
 func (m *marker) encodeValue() []byte {
 	value := fmt.Appendf(nil, markerLayout, m.clusterID, m.baseTS, m.run)
+	if m.dividedTS != 0 {
+		value = fmt.Appendf(value, divisionLayout, m.dividedTS)
+	}
 	value = fmt.Appendf(value, protectionLayout, m.restoreTS, m.stage, m.appliedTS, m.safePoint)
 	if m.task.mode == "" {
 		return value
@@ -64,6 +71,9 @@ func decodeMarker(value []byte, hasValue bool, err error) (*marker, error) {
 	}
 	m := &marker{stage: stageBase}
 	layout, fields := markerLayout, []any{&m.clusterID, &m.baseTS, &m.run}
+	if strings.Contains(string(value), " divided_ts=") {
+		layout, fields = layout+divisionLayout, append(fields, &m.dividedTS)
+	}
 	if strings.Contains(string(value), " restore_ts=") {
 		layout, fields = layout+protectionLayout, append(fields, &m.restoreTS, &m.stage, &m.appliedTS, &m.safePoint)
 	}
@@ -99,7 +109,7 @@ func (m *marker) newOtherBackupError() error {
 
 func (m *marker) newPassedError(targetTS kv.Timestamp) error {
 	return fmt.Errorf("%w: its unfinished restore has reached %s, and --at is %s: finish that one, or use a new cluster",
-		ErrNotEmpty, FormatTimestamp(max(m.baseTS, m.appliedTS)), FormatTimestamp(targetTS))
+		ErrNotEmpty, FormatTimestamp(max(m.baseTS, m.appliedTS, m.dividedTS)), FormatTimestamp(targetTS))
 }
 
 // runTransaction commits the idempotent step, which receives the marker or nil.

@@ -55,13 +55,13 @@ func cutCommit(changes []kv.Change) (commit, remainder []kv.Change) {
 	return changes[:count], changes[count:]
 }
 
-// buildMutations keeps the last change of each key. It reserves the first mutation for the marker.
+// buildMutations keeps the last change of each key.
 func (s *replayStep) buildMutations() {
 	slices.SortFunc(s.changes, func(a, b kv.Change) int {
 		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(b.CommitTS, a.CommitTS))
 	})
 	mutations := make([]pb.Mutation, len(s.changes))
-	s.mutations = make([]*pb.Mutation, 1, len(s.changes)+1)
+	s.mutations = make([]*pb.Mutation, 0, len(s.changes))
 	for index, change := range s.changes {
 		if index > 0 && bytes.Equal(change.Key, s.changes[index-1].Key) || kv.IsRestoreMarker(change.Key) {
 			continue
@@ -134,7 +134,7 @@ func (j *restoreJob) replayEntries(ctx context.Context, entries []logEntry, targ
 	group.Go(func() error {
 		counter := progressCounter{report: reportProgress, phase: PhaseReplay, totalWeight: int64(len(entries))}
 		for step := range steps {
-			if err := j.commitStep(ctx, step); err != nil {
+			if err := j.applyStep(ctx, step); err != nil {
 				return err
 			}
 			j.changeCount += int64(len(step.changes))
@@ -201,13 +201,45 @@ func (c *catalog) readSteps(
 	return flushStep()
 }
 
-// commitStep commits step together with the marker that records it. After an unknown outcome, the marker shows the result, or the
-// next attempt conflicts with the earlier one.
-func (j *restoreJob) commitStep(ctx context.Context, step *replayStep) error {
-	ctx = admission.WithPriority(ctx, admission.PriorityNormal)
-	next, attemptCount := j.marker, 0
+// applyStep commits step in one transaction. While the cluster has no readers, it divides a commit that exceeds j.stepSize, whose locks
+// may not fit the stores. A later run repeats all parts, which changes nothing.
+func (j *restoreJob) applyStep(ctx context.Context, step *replayStep) error {
+	mutations, next := step.mutations, j.marker
+	for j.marker.stage == stageLog {
+		count := countFittingMutations(mutations, j.stepSize)
+		if count == len(mutations) {
+			break
+		}
+		next.dividedTS = step.changes[0].CommitTS // A step of several commits fits.
+		if err := j.commitMutations(ctx, step, mutations[:count], next); err != nil {
+			return err
+		}
+		mutations = mutations[count:]
+	}
 	next.appliedTS = step.untilTS
-	step.mutations[0] = &pb.Mutation{Key: []byte(MarkerKey), Value: next.encodeValue()}
+	if next.dividedTS <= next.appliedTS {
+		next.dividedTS = 0
+	}
+	return j.commitMutations(ctx, step, mutations, next)
+}
+
+// countFittingMutations returns the length of the longest prefix of mutations that has at most maxSize bytes, or one mutation.
+func countFittingMutations(mutations []*pb.Mutation, maxSize int64) int {
+	for index, mutation := range mutations {
+		maxSize -= int64(len(mutation.Key) + len(mutation.Value) + lockOverhead)
+		if maxSize < 0 && index > 0 {
+			return index
+		}
+	}
+	return len(mutations)
+}
+
+// commitMutations commits mutations, which belong to step, together with the marker next. After an unknown outcome, the
+// marker shows the result, or the next attempt conflicts with the earlier one.
+func (j *restoreJob) commitMutations(ctx context.Context, step *replayStep, mutations []*pb.Mutation, next marker) error {
+	ctx = admission.WithPriority(ctx, admission.PriorityNormal)
+	attemptCount := 0
+	mutations = slices.Concat([]*pb.Mutation{{Key: []byte(MarkerKey), Value: next.encodeValue()}}, mutations)
 	if j.session.Meta.GetHighestTimestamp() <= step.untilTS {
 		if err := j.advanceOracle(ctx, step.untilTS); err != nil {
 			return err
@@ -228,7 +260,7 @@ func (j *restoreJob) commitStep(ctx context.Context, step *replayStep) error {
 		}
 		if err == nil && current.appliedTS < step.untilTS {
 			_, err = j.session.Coordinator.Commit(ctx, &coordinator.Transaction{
-				StartTS: kv.Timestamp(snapshot.GetTimestamp()), Mutations: step.mutations, AttemptCount: attemptCount,
+				StartTS: kv.Timestamp(snapshot.GetTimestamp()), Mutations: mutations, AttemptCount: attemptCount,
 			})
 			attemptCount++
 		}

@@ -94,6 +94,8 @@ func (j *restoreJob) checkPlan(plan restorePlan, current *marker) error {
 		return err
 	case current.stage == stageStandby || current.stage == stageFinishing && j.task.targetTS == current.appliedTS:
 		return nil
+	case current.dividedTS > plan.targetTS:
+		return current.newPassedError(plan.targetTS)
 	case recorded.targetTS != 0 && recorded.targetTS != j.task.targetTS, current.stage == stageFinishing, plan.chain == nil:
 		return errOutdatedPlan
 	case current.stage == stageBase && (plan.base == nil || plan.base.Timestamp != current.baseTS):

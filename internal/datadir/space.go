@@ -49,6 +49,7 @@ type spaceState struct {
 	diskSize    atomic.Int64
 	reserveSize atomic.Int64
 	needsRefill atomic.Bool
+	wasFull     atomic.Bool // See WasFull.
 
 	mutex          sync.Mutex
 	ballast        ballast
@@ -93,8 +94,13 @@ func (d *Directory) CheckSpace() (availableBytes uint64, isFull bool) {
 	reserveSize := uint64(s.reserveSize.Load())
 	neededSize := s.pendingSize + reserveSize
 	s.isBelowReserve = s.availableBytes < neededSize || s.isBelowReserve && s.availableBytes < neededSize+reserveSize/4
-	return s.availableBytes, s.isBelowReserve || s.ballast.isIncomplete() || time.Since(s.failureTime) < failureDuration
+	isFull = s.isBelowReserve || s.ballast.isIncomplete() || time.Since(s.failureTime) < failureDuration
+	s.wasFull.Store(isFull)
+	return s.availableBytes, isFull
 }
+
+// WasFull reports whether the last CheckSpace, or a write since, has found the disk full. It never waits for the disk.
+func (d *Directory) WasFull() bool { return d.space.wasFull.Load() }
 
 // SetPendingSize makes CheckSpace and GetSpendableSize count size bytes as used, which the node has accepted but not
 // written yet.
@@ -196,6 +202,7 @@ func (s *spaceState) runWithBallast(category vfs.DiskWriteCategory, size int64, 
 			return err
 		}
 	}
+	s.wasFull.Store(true)
 	if s.failureTime = time.Now(); category != fsutil.OptionalCategory && category != fsutil.CompactionCategory {
 		s.essentialFailureTime = s.failureTime
 	}

@@ -12,7 +12,7 @@ type DiskState uint32
 // The states are in ascending order of severity.
 const (
 	DiskAvailable DiskState = iota
-	// DiskLow means that the node is about to be full.
+	// DiskLow means that the node is about to be full. Only the previous release, which discards no lagging replica, reports it.
 	DiskLow
 	// DiskFull means that the node is within its reserve. It keeps its log short.
 	DiskFull

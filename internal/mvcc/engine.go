@@ -143,6 +143,9 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
 	}
 	ranges, err := e.recoverState()
+	if err == nil && e.HasQuarantine() {
+		err = e.compactDiscardedRanges()
+	}
 	if err = errors.Join(err, e.db.GetFailure()); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open storage engine in %s: %w", config.Directory, err), e.Close())
 	}

@@ -14,7 +14,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// A quarantined range may have lost records in a damaged table. OpenEngine does not return it, and its checkpoint and
+// A quarantined range may have lost records in a damaged table, or was discarded. OpenEngine does not return it, and its checkpoint and
 // remaining records stay until a snapshot overwrites them or ReleaseQuarantine deletes them.
 //
 // quarantinePage marks such a range. It is among the checkpoint's keys, so a snapshot removes it atomically.

@@ -88,7 +88,7 @@ func (s *store) startQuarantine() (err error) {
 // checkQuarantine returns an error while a replica that may have lost records is neither replaced nor removed.
 func (s *store) checkQuarantine() error {
 	if index := slices.IndexFunc(s.quarantined, s.host.IsUninitialized); index >= 0 {
-		return fmt.Errorf("a table was corrupt: range_id=%d waits for a snapshot from an intact replica",
+		return fmt.Errorf("a table was corrupt, or a full disk has discarded a replica: range_id=%d waits for a snapshot from an intact replica",
 			s.quarantined[index].GroupID)
 	}
 	return nil

@@ -109,7 +109,8 @@ func (s *Server) Run(ctx context.Context) error {
 		if s.corruption = nil; errors.Is(err, mvcc.ErrCorrupt) {
 			s.corruption = err
 		}
-		if errors.Is(err, errRegistrationLost) || errors.Is(err, errResumed) || errors.Is(err, multiraft.ErrLogDamaged) || s.corruption != nil {
+		if errors.Is(err, errRegistrationLost) || errors.Is(err, errResumed) || errors.Is(err, errDiscarding) ||
+			errors.Is(err, multiraft.ErrLogDamaged) || s.corruption != nil {
 			s.config.Logger.Warn("registering again", "cause", err)
 			if err := s.openListener(); err != nil {
 				return err
@@ -216,6 +217,9 @@ func (s *Server) runNode(ctx context.Context) error {
 			err = fmt.Errorf("%w: %v", errRegistrationLost, err)
 		}
 		return err
+	case <-current.discards.isProven:
+		current.resignLeadership()
+		return errDiscarding
 	case <-ctx.Done():
 		s.current.Store(nil)
 		current.resignLeadership()

@@ -27,6 +27,7 @@ type storageState struct {
 	outcomeSafePoints          outcomeSafePoints
 	availableBytes             atomic.Uint64
 	budget                     spaceBudget
+	discards                   discardState
 	isDiskFull                 atomic.Bool
 	compactionDone             chan struct{} // Of a compaction that has outlasted its wait. Owned by collectGarbage.
 }
@@ -59,6 +60,7 @@ func (s *store) startStorage() {
 	transport.HandleFunc(s.listener, transport.MethodRaiseSafePoint, s.serveRaiseSafePoint)
 	transport.HandleFunc(s.listener, transport.MethodSetRestoreState, s.serveSetRestoreState)
 	s.runPeriodically(spaceCheckInterval, s.checkDiskSpace)
+	s.runPeriodically(5*recoveryInterval, s.proveDiscards)
 	s.runReplicaScans(safePointInterval, s.collectGarbage)
 }
 

@@ -73,11 +73,14 @@ func (s *store) serveGetChecksum(ctx context.Context, request *pb.GetChecksumReq
 	response.NodeId = s.nodeID
 	result := s.checksums.findResult(request.CheckId)
 	for deadline := time.Now().Add(checksumStartTimeout); result == nil; result = s.checksums.findResult(request.CheckId) {
-		if time.Now().After(deadline) || retry.Sleep(ctx, 10*time.Millisecond) != nil {
+		if time.Now().After(deadline) || s.discards.withholdsChecksums.Load() || retry.Sleep(ctx, 10*time.Millisecond) != nil {
 			return kv.NewError(pb.Code_CODE_NOT_FOUND, "replica of range_id=%d has not applied the check", request.RangeId)
 		}
 	}
 	<-result.done
+	if s.discards.withholdsChecksums.Load() {
+		return kv.NewError(pb.Code_CODE_DISK_FULL, "%v", errDiscarding)
+	}
 	response.Checksum = result.checksum
 	return result.err
 }

@@ -42,8 +42,7 @@ type spaceBudget struct {
 	uncheckedSize atomic.Int64  // Recent entries, which may be unwritten or unapplied. Each check halves it.
 	stagedSize    atomic.Int64  // The sum of excessSize over the running snapshot transfers.
 	requestSize   atomic.Int64  // Of the running prewrites and loads.
-	isLow         atomic.Bool   // Less than twice the reserve is left, and a range may exceed half of the reserve.
-	lowThreshold  atomic.Uint64 // The available bytes below which the disk is low. Meta plans no copy into them.
+	lowThreshold  atomic.Uint64 // The available bytes into which meta plans no copy.
 	collectedTS   atomic.Uint64 // Every replica has attempted to collect its garbage at this safe point.
 	sampler       snapshotSampler
 
@@ -64,8 +63,6 @@ func (s *store) getDiskState() multiraft.DiskState {
 		return multiraft.DiskCritical
 	case isFull:
 		return multiraft.DiskFull
-	case b.isLow.Load():
-		return multiraft.DiskLow
 	}
 	return multiraft.DiskAvailable
 }
@@ -109,9 +106,6 @@ func (s *store) checkDiskSpace() {
 	s.availableBytes.Store(availableBytes)
 	b.spendableSize.Store(s.directory.GetSpendableSize())
 	b.lowThreshold.Store(uint64(2*s.directory.GetReserveSize() + pendingSize))
-	// A full store that falls behind needs snapshots. If those are too large for the reserve, low disks stop the writes first.
-	hasLargeRanges := spendingFactor*int64(s.settings.Load().GetRangeSizeBytes()) > s.directory.GetReserveSize()
-	b.isLow.Store(hasLargeRanges && availableBytes < b.lowThreshold.Load())
 	switch {
 	case !s.isDiskFull.Load() || b.exhaustedTS != 0 && s.mayRenewBudget():
 		b.spentSize.Store(0)
@@ -195,3 +189,6 @@ func getLogSizes(config node.Config, directory *datadir.Directory) (segmentSize,
 	return min(memoryLimit/128, 32<<20, reserveSize/reserveSegmentCount),
 		min(memoryLimit/8, 2<<30, max(reserveSize, directory.GetDiskSize()/20))
 }
+
+// IsDiskFull reports whether the node's disk is full, also while that keeps it from starting.
+func (s *Server) IsDiskFull() bool { return s.directory.WasFull() }

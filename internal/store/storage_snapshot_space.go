@@ -87,6 +87,9 @@ func (s *store) admitSnapshot(sink multiraft.SnapshotSink, isRequired bool) erro
 		return s.newDiskFullError()
 	}
 	if spendingFactor*estimate.diskSize > spendableSize {
+		if estimate.freesSpace && !isRequired {
+			s.recordOversizedOffer(incoming.GetState(), estimate)
+		}
 		if !estimate.freesSpace && !isRequired || spendableSize <= 0 || !s.budget.sampler.tryStart() {
 			return s.newDiskFullError()
 		}

@@ -77,6 +77,7 @@ func newStore(config node.Config, directory *datadir.Directory, listener *transp
 	s.logger = config.Logger.With("node_id", s.nodeID)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.replicas.mutex = syncutil.NewIOMutex()
+	s.discards.offers, s.discards.isProven = map[*replica]oversizedOffer{}, make(chan struct{})
 	s.settings.Store(settings)
 	s.metaPositions = positions
 	s.waiters.New = newWaiter
@@ -142,6 +143,9 @@ func (s *store) closeComponents() {
 		s.executor.Close()
 	}
 	s.router.Close()
+	if err == nil {
+		s.discardProvenReplicas()
+	}
 	if s.engine != nil {
 		err = errors.Join(err, s.engine.Close())
 	}

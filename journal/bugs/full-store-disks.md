@@ -28,8 +28,7 @@
 - **Cost:** on a full disk, deletes come in rounds of one GC retention, and a lagging store may need snapshots. Writes stop up to
   one reserve earlier on the other disks. A store reads its disk usage ten times a second. Disks below 20 GiB have a shorter
   log and about 640 tables. The heartbeat has a new field.
-- **Remaining:** [a store that has fallen behind can stay full](lagging-store-stays-full.md). The fix also breaks two promises:
-  - One full disk [stops writes to large ranges](one-full-disk-stops-writes.md) if the others have less than twice their reserve.
+- **Remaining:** the fix breaks one promise. [A lagging store](lagging-store-stays-full.md) and [one full disk](one-full-disk-stops-writes.md) have their own entries.
   - Deletes on full disks fail once they have taken about half of the reserve, until GC has run. No fix can remove the limit: until the safe
     point passes a delete, snapshots must read the old row, so nothing may be freed, and the delete's key and timestamp must be durable.
     Each delete thus takes space, and the free space is finite. Reserving that space with each row would not suffice: the delete of an absent key

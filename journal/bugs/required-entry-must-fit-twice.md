@@ -13,6 +13,7 @@
 - **Rejected, without an implementation:** acknowledging the entry, and applying it only once its table fits. The unapplied entry pins every later segment of the
   shared log, so the other ranges' appends would take the remaining space and stop the store. A [relocation](damaged-replica-pins-the-log.md) does not
   help, because the copy is written before the original is released, which needs the space twice again.
+- **Not applicable:** [discarding a replica](../discarded-replicas.md) to make space. It needs a majority without this store, and the fault is that there is none.
 - **Possible fix:** that deferral, with a log that can release the segments after a pinned one. Recovery and salvage require consecutive segments today.
 - **Cost:** none.
 - **Test:** `TestFullFollowerAcceptsARequiredEntryThatFitsOnce` is the expected failure.

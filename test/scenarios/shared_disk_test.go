@@ -201,12 +201,9 @@ func TestBlockedCompactionDoesNotStopGC(t *testing.T) {
 func TestPartialDeletesOfALargeRangeFreeACriticalFollower(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a full store stays full if the snapshots of its shrunken ranges do not fit", func() (violation error) {
-		runWithCriticalFollower(t, writePages, func(s *scenario.Scenario) {
-			deletePages(s, writtenPageCount*3/4)
-			violation = checkStoresRecover(s)
-		})
-		return violation
+	runWithCriticalFollower(t, writePages, func(s *scenario.Scenario) {
+		deletePages(s, writtenPageCount*3/4)
+		s.Require(checkStoresRecover(s))
 	})
 }
 
@@ -233,9 +230,9 @@ func TestWritesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
 func TestWritesToLargeRangesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "with ranges above half of the reserve, one full and two low disks stop writes", func() error {
-		return writeWithOneFullAndTwoLowDisks(t, smallDiskSize/2)
-	})
+	if err := writeWithOneFullAndTwoLowDisks(t, smallDiskSize/2); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestDeletesContinueOnFullDisksBeforeGC(t *testing.T) {

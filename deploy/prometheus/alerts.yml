@@ -28,7 +28,8 @@ groups:
           description: "`perkv incident list` names the keys. Reconcile them as docs/operations.md describes, then run `perkv incident acknowledge`."
 
       - alert: PerkvDiskFull
-        expr: perkv_store_is_disk_full == 1 or perkv_member_is_disk_full == 1
+        # A node that cannot start has only the first series, and one of the previous release only the others.
+        expr: perkv_disk_is_full == 1 or perkv_store_is_disk_full == 1 or perkv_member_is_disk_full == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -185,8 +186,9 @@ groups:
           description: "Run `perkv upgrade status`, and then finalize or return every node to the old binary."
 
       - alert: PerkvCertificateExpiring
-        expr: perkv_certificate_expiry_seconds - time() < 30 * 86400
+        # An expired certificate fails every scrape, so the rule uses the last sample of each target that is still configured.
+        expr: last_over_time(perkv_certificate_expiry_seconds[7d]) - time() < 30 * 86400 and on (job, instance) up
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 30 days. Its connections then end."
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 30 days, or has expired. Its connections then end."
           description: "Run `perkv certs create` again and distribute the certificates, or replace the authority."

@@ -25,7 +25,7 @@ tests:
       - {series: 'perkv_meta_gc_safe_point_seconds{job="perkv-long-retention"}', values: 60+0x1700}
       - {series: 'perkv_meta_gc_retention_seconds{job="perkv-long-retention"}', values: 86400+0x1700}
       - {series: 'perkv_certificate_expiry_seconds{job="perkv-healthy"}', values: 2764800+0x1700}
-      - {series: 'perkv_certificate_expiry_seconds{job="perkv-faulty"}', values: 2678400+0x1700}
+      - {series: 'perkv_certificate_expiry_seconds{job="perkv-faulty"}', values: 2678400+0x60 stale}
       - {series: 'perkv_meta_unavailable_ranges{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_unavailable_ranges{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_under_replicated_ranges{job="perkv-healthy"}', values: 0+0x1700}
@@ -49,6 +49,8 @@ tests:
       - {series: 'perkv_meta_oracle_offset_seconds{job="perkv-faulty"}', values: -3600+0x1700}
       - {series: 'perkv_store_is_disk_full{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_store_is_disk_full{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_disk_is_full{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_disk_is_full{job="perkv-faulty",instance="cannot-start"}', values: 1+0x1700}
       - {series: 'perkv_store_available_bytes{job="perkv-healthy"}', values: 50+0x1700}
       - {series: 'perkv_store_available_bytes{job="perkv-faulty"}', values: 10+0x1700}
       - {series: 'perkv_storage_disk_bytes{job="perkv-healthy"}', values: 50+0x1700}
@@ -84,7 +86,7 @@ tests:
           - {labels: '{alertname="PerkvNoMetaLeader",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvRangesUnavailable",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvPossibleDataLoss",alertstate="firing",job="perkv-faulty"}', value: 1}
-          - {labels: '{alertname="PerkvDiskFull",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvDiskFull",alertstate="firing",job="perkv-faulty"}', value: 2}
           - {labels: '{alertname="PerkvNodeDown",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvNodeRestarting",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvMetaMembersLagging",alertstate="firing",job="perkv-faulty"}', value: 1}

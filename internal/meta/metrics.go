@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/placement"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 type metrics struct {
@@ -76,13 +78,25 @@ func newMetrics(s *Server) *metrics {
 		})
 	addLeaderGauge("backup_lag_seconds", "The age of the newest restorable timestamp of the continuous backup that lags most.",
 		func(l *leader) (lagSeconds float64) {
+			if l.getState().UnreportedJobs.GetBackupCount() > 0 {
+				return math.Inf(1) // A recovery of meta has lost the backup's record.
+			}
 			for _, record := range l.listBackups(l.getState()) {
 				lagSeconds = max(lagSeconds, float64(record.LagMs)/1000)
 			}
 			return lagSeconds
 		})
-	addLeaderGauge("standby_lag_seconds", "On a standby, the age of the last commits that it has applied.",
-		func(l *leader) float64 { return float64(l.describeRestore(l.getState()).GetLagMs()) / 1000 })
+	addLeaderGauge("standby_lag_seconds", "On a standby, the age of the last commits that it has applied. While a restore loads, of its last report.",
+		func(l *leader) float64 {
+			switch record := l.describeRestore(l.getState()); {
+			case l.getState().UnreportedJobs.GetHasRestore():
+				return math.Inf(1)
+			case record.GetState().GetPhase() == pb.RestorePhase_RESTORE_PHASE_LOADING:
+				return float64(record.ReportAgeMs) / 1000
+			default:
+				return float64(record.GetLagMs()) / 1000
+			}
+		})
 	addLeaderGauge("is_upgrade_pending", "1 until the cluster version of this binary is finalized.", func(l *leader) float64 {
 		if l.getState().GetVersion().Active < s.config.GetMaxClusterVersion() {
 			return 1
@@ -120,3 +134,6 @@ func (m *metrics) countAction(reason placement.Reason, err error) {
 	}
 	m.actions.WithLabelValues(reason.String(), result).Inc()
 }
+
+// IsDiskFull reports whether the node's disk is full, also while that keeps it from starting.
+func (s *Server) IsDiskFull() bool { return s.directory.WasFull() }

@@ -479,7 +479,7 @@ func TestReplayOutlastsTheFailureOfAStore(t *testing.T) {
 	})
 }
 
-func TestRestoreWithLittleMemoryShrinksItsStepsOrNamesTheCommit(t *testing.T) {
+func TestRestoreWithLittleMemoryShrinksItsSteps(t *testing.T) {
 	testtier.RequireIntegration(t)
 	runFixture(t, testcluster.Config{}, func(f *fixture) {
 		commitKeys := func(prefix string, keyCount int, more ...string) kv.Timestamp {
@@ -490,17 +490,14 @@ func TestRestoreWithLittleMemoryShrinksItsStepsOrNamesTheCommit(t *testing.T) {
 		}
 		f.commitRows("deleted=1")
 		running := f.startBackup()
-		var fittingTS kv.Timestamp
 		for index := range 6 {
-			fittingTS = commitKeys(fmt.Sprint(index), 3000, "deleted")
+			commitKeys(fmt.Sprint(index), 3000, "deleted")
 		}
 		largeTS := commitKeys("large", 15000)
 		requireSuccess(f.t, running.stopProcess())
 		target := startSite(f.t, testcluster.Config{StoreCount: 3, ConfigureNode: func(_ *testcluster.Node, config *node.Config) { config.MemoryLimit = 16 << 20 }})
 		_, err := f.restoreInto(f.t.Context(), target, 0, backup.Options{})
-		requireError(f.t, err, "needs stores with a higher --memory-limit")
-		_, err = f.restoreInto(f.t.Context(), target, largeTS-1, backup.Options{ChangesTarget: true})
 		requireSuccess(f.t, err)
-		f.requireSourceRows(target, fittingTS)
+		f.requireSourceRows(target, largeTS)
 	})
 }

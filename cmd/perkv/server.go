@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/dashboard"
@@ -74,6 +75,7 @@ type serverFlags struct {
 type server interface {
 	Run(ctx context.Context) error
 	CheckHealth() error
+	IsDiskFull() bool
 }
 
 // runServer runs one node until ctx ends. Its default memory limit is the machine's memory over memoryDivisor.
@@ -128,6 +130,7 @@ func runServer[Server server](
 	if err != nil {
 		return err
 	}
+	registry.MustRegister(newDiskFullCollector(server))
 	httpConfig := nodehttp.Config{
 		TLS: config.ServerTLS, Metrics: registry, CheckHealth: server.CheckHealth, Logger: config.Logger,
 		MaxConnectionCount: descriptors.HTTPConnectionCount,
@@ -145,6 +148,18 @@ func runServer[Server server](
 		"memory_limit", humanize.IBytes(uint64(config.MemoryLimit)))
 	go reportReadiness(ctx, server.CheckHealth)
 	return server.Run(ctx)
+}
+
+// newDiskFullCollector outlasts the metrics of a node's components, which a node that cannot start for lack of space does not have.
+func newDiskFullCollector(running server) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "perkv_disk_is_full", Help: "1 while the node's disk is full, also if the node cannot start.",
+	}, func() float64 {
+		if running.IsDiskFull() {
+			return 1
+		}
+		return 0
+	})
 }
 
 // resolveAddresses returns a Config with the checked addresses, and the address of the HTTP listener.
@@ -211,8 +226,7 @@ func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, 
 	if err := f.setMaxProcs(); err != nil {
 		return 0, err
 	}
-	heapRegion, runtimeLimit := process.AdviseHugePages(memoryLimit), process.GetRuntimeMemoryLimit(memoryLimit)
-	debug.SetMemoryLimit(runtimeLimit)
+	heapRegion, runtimeLimit := process.AdviseHugePages(memoryLimit), process.LimitRuntimeMemory(memoryLimit)
 	go heapRegion.PrefaultGrowth(runtimeLimit / 4 * 3) // The runtime does not count those pages toward its limit.
 	process.SetHeapHeadroom(admission.GetHeapHeadroom(memoryLimit))
 	return memoryLimit, nil

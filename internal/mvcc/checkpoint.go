@@ -21,6 +21,9 @@ import (
 // overwrites the same keys, so the number of past locks leaves no trace.
 const lockPageSize = 256 << 10
 
+// minPresizedLockCount is the number of locks from which a checkpoint measures its pages before it allocates them.
+const minPresizedLockCount = 16 << 10
+
 func getCheckpointKey(rangeID kv.RangeID, page int) []byte {
 	key := binary.BigEndian.AppendUint64([]byte{columnCheckpoint}, rangeID)
 	return append(binary.BigEndian.AppendUint32(key, uint32(page)), 0)
@@ -161,9 +164,21 @@ func (r *Range) commitCheckpoint(state *pb.RangeState) error {
 	if r.span == nil {
 		return r.newClosedError()
 	}
-	batch := r.engine.db.NewBatch()
+	batch := r.newCheckpointBatch()
 	r.addCheckpoint(batch, state)
 	return r.engine.commitTrackedBatch(batch, &r.flushNumber)
+}
+
+// newCheckpointBatch requires the mutex. A batch grows by doubling, which would take up to three times the size of the lock pages.
+func (r *Range) newCheckpointBatch() *pebble.Batch {
+	if !r.locks.isModified || r.locks.tree.Len() < minPresizedLockCount {
+		return r.engine.db.NewBatch()
+	}
+	size := lockPageSize // For the header.
+	for page := range encodeLockPages(groupLocks(r.locks.tree)) {
+		size += len(page)
+	}
+	return r.engine.db.NewBatchWithSize(size + size/64) // The margin covers the keys, and another order of the groups.
 }
 
 // addCheckpoint needs the mutex, unless the range is not shared yet.

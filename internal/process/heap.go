@@ -36,6 +36,12 @@ type creditBlock struct {
 	_ *byte
 }
 
+// getAnonymousMemoryLimit returns the part of a process's memoryLimit for its heaps and stacks. The runtime's limit is soft, and omits
+// the program's own pages.
+func getAnonymousMemoryLimit(memoryLimit int64) int64 {
+	return memoryLimit - min(memoryLimit/8, 512<<20)
+}
+
 // SetHeapHeadroom makes the runtime collect after about headroom bytes of allocation, or more for a heap with many
 // pointers, and without stalling requests. The default policy would collect a small heap many times a second, and would
 // double a heap of pointer-free caches that costs nothing to collect. The memory limit still applies.

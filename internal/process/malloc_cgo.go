@@ -4,8 +4,12 @@ package process
 
 import (
 	"os"
+	"runtime/debug"
 	"syscall"
+	"time"
 )
+
+const mallocPollInterval = 50 * time.Millisecond
 
 // ConfigureMalloc replaces the process with a copy of itself that has MALLOC_ARENA_MAX=2 and huge pages for malloc,
 // unless that variable is set. glibc reads both only at start. Call it first in main. It returns if it has nothing to do,
@@ -26,6 +30,16 @@ func ConfigureMalloc() {
 	}
 }
 
-// GetRuntimeMemoryLimit returns the part of a process's memoryLimit that the Go runtime may use. The rest is for Pebble's
-// block cache and memtables, which the runtime does not count.
-func GetRuntimeMemoryLimit(memoryLimit int64) int64 { return memoryLimit / 3 * 2 }
+// LimitRuntimeMemory gives the Go runtime its part of a process's memoryLimit, and returns the maximum of that part. The runtime does
+// not count Pebble's block cache and memtables, so its limit falls as they grow. Call it once.
+func LimitRuntimeMemory(memoryLimit int64) (maxRuntimeLimit int64) {
+	maxRuntimeLimit = memoryLimit / 3 * 2
+	debug.SetMemoryLimit(maxRuntimeLimit)
+	go func() {
+		limiter := runtimeLimiter{totalLimit: getAnonymousMemoryLimit(memoryLimit), maxRuntimeLimit: maxRuntimeLimit}
+		for range time.Tick(mallocPollInterval) {
+			limiter.adjustLimit()
+		}
+	}()
+	return maxRuntimeLimit
+}

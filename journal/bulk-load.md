@@ -58,8 +58,8 @@ store scans 2.9 million rows per CPU-second. The command's profile is system cal
 ## Checks
 `client/load_rows_test.go` races loads with readers and inserts under power loss, partitions, splits, moves, leader
 transfers, and lost or duplicated requests. Five deliberate defects each failed a test: no suspension, no cache
-invalidation, no commit floor, no safe point check and no lock check. No test reaches the window that the barrier
-closes, because simulated code runs in zero time.
+invalidation, no commit floor, no safe point check and no lock check. Simulated code runs in zero time, so a test of the
+barrier [proposes a prewrite itself](simulation.md#five-missed-bugs-and-two-unreached-steps), after the load.
 
 Longer runs found two faults of the test itself. A write stall holds a mutex of Pebble, which stops virtual time, so the
 stores of that test have larger memtables. One of 80 seeds exceeded a fixed 5-minute deadline, because a frame that is

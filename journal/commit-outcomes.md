@@ -73,7 +73,7 @@ deleted by its own batch, an outcome took about 56 bytes; deleting half of 20,00
 | The checksum counts a replayed record twice | `TestChecksumCoversOutcomesAboveItsSafePoint`, `TestEngineMatchesModel` |
 | An ingestion precedes the flush of the format version | `TestNewFormatFromAPeerConvertsTheEngineFirst` |
 
-No test reaches the second lookup in `serveResolveBatch`, for a batch that commits and is collected between its search and its latch.
+The second lookup in `serveResolveBatch`, for a batch that commits and is collected between its search and its latch, has a [directed test](simulation.md#five-missed-bugs-and-two-unreached-steps).
 
 On real processes, a cluster of the release was upgraded, returned to the release, upgraded again and finalized. All 60 later tokens resolved correctly, after GC, a split and a
 restart, and also through the release's gateway. The 120 collected before the finalization got the error.

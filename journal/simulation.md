@@ -152,3 +152,32 @@ No seed had run any of the three.
 | A round does not mark its later primaries during the fetch | 1 of 24, also through that check |
 
 With all three, 608 seeds from 70000, 80000 and 90000 on passed, and none failed. They ran on successive builds.
+
+## Five missed bugs and two unreached steps
+Other entries record five planted bugs that the seeds had missed. Each was planted again, alone, through `go test -overlay`. The seeds are those of CI, 1 to 8, of which 1 and 4 have a backup.
+
+| Planted bug | What detects it in the simulation | Failed runs | Directed test, which failed 5 of 5 runs |
+| --- | --- | --- | --- |
+| A leader's bypass counts its unsynced entry | `hangMajoritySyncs`: a write commits while only a minority of followers can sync. | 7 of 8 seeds | `TestBypassCommitsOnlyWhatAQuorumHasSynced` |
+| A feed does not confirm the leader | `watchDeposedLeader`: a client with the old route passes a commit of the successor. | 7 of 8 seeds | `TestWatchResolvesNothingOnALeaderThatIsCutOff` |
+| One-phase commits and the fast path have no filter of duplicates | `duplicateCommit`: the client receives the rejection of the duplicate, repeats the batch, and adds twice. | 8 of 8 seeds | `TestDuplicateOfARejectedOnePhaseCommitHasNoEffect` |
+| A sequenced row has no memory lock | `checkNumberedWallet`: the entries lag the counter of the same snapshot. | 5 of 8 seeds | `TestSequencedRowIsLockedBeforeItsCommitTimestampExists` |
+| The backup's cursor passes a failed upload of a log object | `logCursorChecker`: an object starts after the end of the stored ones. | 6 of 6 runs of seeds 1 and 4 | `TestCursorDoesNotPassAFailedUploadOfALogObject`, which is new |
+
+- **The first three are directed faults** after the recovery, not new random ones. A longer list would change the draws of every seed, and only some seeds would draw the new fault.
+  They also need a cluster without other faults: another injector could resume the syncs or replace the filter. They take 0.25 to 1.1 s of virtual time without the drivers. So they cover the
+  cluster shapes and the states that the faults leave, but no combination with another fault. One that meets an error logs it and checks nothing.
+- **The check of sequenced rows hid the missing lock.** It read the counter first, and that read waited for the commit. The three parts of a wallet now have concurrent reads.
+- **The backup needed three attempts.** A restore shows nothing, because the uploader's audit fills the gap. A check that an object does not start at the end of a failed write found the bug in 0 of 8 runs:
+  the upload can also fail in the reads that precede its write. A check of each process's chain found it in 1 of 6. Each backup now also fails one write after the faults.
+- **`TestCheckpointCoversOnlyStoredObjectsAfterAFailedUpload` passes with that bug**, in 5 of 5 runs. Its outage also fails the end record, which stops the cursor.
+
+The eight seeds took 93, 82 and 97 CPU seconds before, and 98, 83 and 92 with all this, in alternating runs on three shared cores.
+
+Two steps guard against a goroutine that is descheduled inside a request, which virtual time cannot produce. Their tests run the two halves of that request themselves, through `txn_delay_export_test.go`.
+
+| Removed code | Test that fails | How |
+| --- | --- | --- |
+| The second lookup of `serveResolveBatch` | `TestBatchThatIsCollectedBetweenItsSearchAndItsLatchResolvesAsCommitted` | A committed batch resolves as not committed. |
+| The barrier of a load, or only its increment of the range version | `TestLoadBarrierRejectsAPrewriteThatIsProposedAfterTheLoad` | A prewrite locks a key that has a later commit. |
+| The barrier of a load | `TestLoadBarrierWaitsForAProposedPrewrite`, which needs only hung syncs | The load and the transaction both write the key. |

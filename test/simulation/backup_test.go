@@ -36,6 +36,8 @@ type backupRun struct {
 	standby       *testcluster.Cluster
 	hasFaults     atomic.Bool
 	stopProcesses func()
+
+	failsNextLogWrite atomic.Bool
 }
 
 // startBackup runs an uploader and an applier that are killed at random times, on a store that loses requests and responses.
@@ -92,9 +94,13 @@ func (r *backupRun) startTarget() *testcluster.Cluster {
 func (r *backupRun) repeatProcess(ctx context.Context, stream uint64, runProcess func(context.Context, backup.Options) error) {
 	random := r.newRandom(stream)
 	for ctx.Err() == nil {
-		store := r.store.NewView()
+		store, logCursor := r.store.NewView(), &logCursorChecker{t: r.t}
 		store.SetInterceptor(func(call faultstore.Call) error {
+			call = logCursor.observeCall(call)
 			time.Sleep(rand.N(20 * time.Millisecond))
+			if call.IsLogWrite() && r.failsNextLogWrite.Swap(false) {
+				return faultstore.ErrOutage
+			}
 			if !r.hasFaults.Load() || rand.IntN(10) > 0 {
 				return call.Run()
 			} else if rand.IntN(2) == 0 {
@@ -109,7 +115,7 @@ func (r *backupRun) repeatProcess(ctx context.Context, stream uint64, runProcess
 				kill()
 			}
 		})
-		err := runProcess(processContext, backup.Options{Store: store})
+		err := runProcess(processContext, backup.Options{Store: store, ReportEvent: logCursor.observeEvent})
 		r.cluster.Logger.Info("simulation: a backup process has ended", "stream", stream, "error", err)
 		timer.Stop()
 		kill()
@@ -119,6 +125,7 @@ func (r *backupRun) repeatProcess(ctx context.Context, stream uint64, runProcess
 
 func (r *backupRun) checkCopies(standbySession *admin.Session) {
 	r.hasFaults.Store(false)
+	r.failsNextLogWrite.Store(true) // The random faults seldom fail an upload whose process lasts until the next one.
 	var listing backup.Listing
 	r.runCheck("wait for the backup", func(ctx context.Context) error {
 		endTS, err := r.source.Meta.GetTimestamp(ctx)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/retry"
 )
@@ -65,24 +67,31 @@ func (s *simulation) checkNumberedWallet(ctx context.Context, wallet string, min
 		return
 	}
 	defer snapshot.Close()
-	counter, _, err := snapshot.GetValue(ctx, []byte(wallet+"count")) // Alone, so that the lock of no other key protects this read.
-	if err != nil {
-		return
-	}
-	var balance, lastNumber []byte
+	// Each part has its own concurrent read, so that no lock of another part delays it until after a commit.
+	var counter, balance, lastNumber []byte
 	var count uint64
-	for row, err := range snapshot.ScanRange(ctx, []byte(wallet), []byte(wallet+"f"), client.ScanOptions{}) {
-		if err != nil {
-			return
-		}
-		if number, isEntry := bytes.CutPrefix(row.Key, []byte(wallet+"entry/")); isEntry {
+	var reads errgroup.Group
+	for name, value := range map[string]*[]byte{"count": &counter, "balance": &balance} {
+		reads.Go(func() (err error) {
+			*value, _, err = snapshot.GetValue(ctx, []byte(wallet+name))
+			return err
+		})
+	}
+	reads.Go(func() error {
+		for row, err := range snapshot.ScanRange(ctx, []byte(wallet+"entry/"), []byte(wallet+"f"), client.ScanOptions{}) {
+			if err != nil {
+				return err
+			}
 			count++
-			if lastNumber = binary.BigEndian.AppendUint64(nil, count); !bytes.Equal(number, lastNumber) || !bytes.Equal(row.Value, lastNumber) {
+			lastNumber = binary.BigEndian.AppendUint64(nil, count)
+			if string(row.Key) != wallet+"entry/"+string(lastNumber) || !bytes.Equal(row.Value, lastNumber) {
 				s.t.Errorf("key=%q has value=%x at read_ts=%d: expected entry %d with that value", row.Key, row.Value, snapshot.GetTimestamp(), count)
 			}
-		} else if string(row.Key) == wallet+"balance" {
-			balance = bytes.Clone(row.Value)
 		}
+		return nil
+	})
+	if reads.Wait() != nil {
+		return
 	}
 	if !bytes.Equal(balance, lastNumber) || !bytes.Equal(counter, lastNumber) || count < minCount {
 		s.t.Errorf("wallet=%q has balance=%x, counter=%x and entry_count=%d at read_ts=%d: expected the same number, at least %d",

@@ -269,6 +269,7 @@ func (s *simulation) runWorkload(random *rand.Rand) {
 	stopDrivers()
 	s.waitUntilRecovered()
 	s.finishUpgrade()
+	s.injectDirectedFaults()
 	time.Sleep(settlingDuration)
 	s.recorder.Append(faultPhase)
 

@@ -135,6 +135,10 @@ func (l *leader) probeOriginalStore(ctx context.Context, request *pb.RegisterSto
 		}
 		holder = findStoreProcess(ctx, peer, record)
 	}
+	if holder == nil && request.HasFailedOwnProbe { // No node can use the sender yet, and the original may still be paused.
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "neither meta nor store node_id=%d itself reaches a store at %s: check its --advertise address",
+			record.NodeId, record.Address)
+	}
 	if holder == nil || holder.ProcessNonce == request.ProcessNonce {
 		return nil
 	}

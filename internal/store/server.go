@@ -37,6 +37,7 @@ import (
 
 const (
 	joinRetryInterval = 100 * time.Millisecond
+	ownProbeTimeout   = time.Second
 	// removedMarkerFile marks a store that `node remove` drained under data format 1, when meta did not record that.
 	removedMarkerFile = "removed"
 )
@@ -172,7 +173,7 @@ func (s *Server) runNode(ctx context.Context) error {
 	meta.SetCallerCount(int(meta.GetCluster().StoreCount))
 	epochs.setMetaClient(meta)
 	stopReports := positions.startReports(ctx, pool, meta, s.config.JoinAddresses)
-	registration, err := s.registerStore(ctx, meta, positions)
+	registration, err := s.registerStore(ctx, meta, positions, s.probeOwnAddress(ctx, pool))
 	stopReports()
 	if err != nil {
 		return err
@@ -233,6 +234,19 @@ func (s *Server) answerProbe(_ context.Context, _ *pb.Empty, response *pb.ProbeS
 	return nil
 }
 
+// probeOwnAddress reports whether the advertised address leads to this process. On a cloned machine, it leads to the original.
+func (s *Server) probeOwnAddress(ctx context.Context, pool *transport.Pool) bool {
+	peer, holder := pool.GetPeer(s.config.AdvertiseAddress, transport.LaneBulk), &pb.ProbeStoreResponse{}
+	defer peer.ReleaseConnection() // Later calls to this address stay inside the process.
+	err := peer.Call(ctx, transport.MethodProbeStore, &pb.Empty{}, holder, ownProbeTimeout)
+	if err == nil && holder.ProcessNonce == s.processNonce {
+		return true
+	}
+	s.config.Logger.Info("the store does not reach itself at its --advertise address, so it can restart only once meta reaches it there",
+		"address", s.config.AdvertiseAddress, "error", err)
+	return false
+}
+
 // connectToMeta waits for an initialized cluster.
 func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool, epochs *storeEpochs) (*metaclient.Client, error) {
 	clusterID, memberAddresses := cmp.Or(s.directory.GetIdentity().ClusterID, s.config.ClusterID), loadMetaAddresses(s.directory)
@@ -272,14 +286,14 @@ func (s *Server) connectToJoinAddresses(
 }
 
 // registerStore announces the store to meta and records the node id that meta allocates to an empty directory.
-func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, positions *metaPositions) (
+func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, positions *metaPositions, isOwnAddress bool) (
 	*pb.RegisterStoreResponse, error,
 ) {
 	identity := s.directory.GetIdentity()
 	request := &pb.RegisterStoreRequest{
 		NodeId: identity.NodeID, Address: s.config.AdvertiseAddress, HttpAddress: s.config.HTTPAddress,
 		Zone: s.config.Zone, RegistrationToken: identity.RegistrationToken, MetaPositions: positions.listPositions(),
-		Version: s.config.DescribeVersion(s.directory), ProcessNonce: s.processNonce,
+		Version: s.config.DescribeVersion(s.directory), ProcessNonce: s.processNonce, HasFailedOwnProbe: !isOwnAddress,
 	}
 	if formerCount := len(identity.FormerNodeIDs); identity.NodeID == 0 && formerCount > 0 {
 		request.ReplacedNodeId = identity.FormerNodeIDs[formerCount-1]

@@ -6,6 +6,9 @@
   advertised address, where the original took it for proof of a rollback.
 - **Fix:** each store process has a random nonce. Meta probes the address at such a registration, and rejects it if a process with the same token and another nonce responds. A model-run review showed
   that one probe is too few, since an original may be paused for the copy. Meta now repeats it until a process responds, or the store counts as down.
-- **Limit:** if the address leads meta to the clone, as when both machines have one IP address, or if the original is unresponsive for over 3 s, the clone counts as a restart. Its disk is then compared like any other.
+- **An original that stays unresponsive** was still retired, since meta could not tell the clone from a restarted store that only meta cannot reach. A store now probes its own address first. If neither it nor meta reaches
+  a store there, its registration waits, and the clone exits once the original responds (`TestCloneWaitsForAnUnresponsiveOriginal`). Either probe suffices, so a network that does not route a machine's address back to
+  it costs only up to 1 s (`TestStoreRestartsIfOnlyItOrOnlyMetaReachesItsAddress`).
+- **Limit:** if the address leads to the clone, as when both machines have one IP address, or if the clone has the previous release, it counts as a restart. Its disk is then compared like any other.
 - **Test:** `TestCloneOfAnIdleStoreExitsWithoutRetiringItsOriginal` fails without the fix.
-- **Cost:** one round trip at each start of a store, about 20 ms more within 3 s of a crash, or up to 4 s if meta cannot reach it.
+- **Cost:** a local connection and one round trip at each start of a store, about 20 ms more within 3 s of a crash, or up to 4 s if meta cannot reach it.

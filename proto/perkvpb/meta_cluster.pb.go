@@ -318,7 +318,8 @@ type RegisterStoreRequest struct {
 	ReplacedNodeId    uint32                 `protobuf:"varint,6,opt,name=replaced_node_id,json=replacedNodeId,proto3" json:"replaced_node_id,omitempty"`         // With node_id 0: the former id of a store whose disk was old or corrupt.
 	MetaPositions     []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`               // As in StoreHeartbeatRequest.
 	Version           *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`
-	ProcessNonce      uint64                 `protobuf:"fixed64,250,opt,name=process_nonce,json=processNonce,proto3" json:"process_nonce,omitempty"` // As in ProbeStoreResponse.
+	ProcessNonce      uint64                 `protobuf:"fixed64,250,opt,name=process_nonce,json=processNonce,proto3" json:"process_nonce,omitempty"`                   // As in ProbeStoreResponse.
+	HasFailedOwnProbe bool                   `protobuf:"varint,251,opt,name=has_failed_own_probe,json=hasFailedOwnProbe,proto3" json:"has_failed_own_probe,omitempty"` // The sender has probed address, and has not reached itself.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -414,6 +415,13 @@ func (x *RegisterStoreRequest) GetProcessNonce() uint64 {
 		return x.ProcessNonce
 	}
 	return 0
+}
+
+func (x *RegisterStoreRequest) GetHasFailedOwnProbe() bool {
+	if x != nil {
+		return x.HasFailedOwnProbe
+	}
+	return false
 }
 
 // ProbeStoreResponse identifies the store at an address. The previous release sends a NodeRecord, which has the same field numbers.
@@ -658,7 +666,7 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12-\n" +
 	"\x13is_for_new_replicas\x18\x02 \x01(\bR\x10isForNewReplicas\"D\n" +
 	"\x10GetNodesResponse\x120\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x1a.perkv.cluster.NodeAddressR\x05nodes\"\xf8\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1a.perkv.cluster.NodeAddressR\x05nodes\"\xaa\x03\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -668,7 +676,8 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\x10replaced_node_id\x18\x06 \x01(\rR\x0ereplacedNodeId\x12A\n" +
 	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x124\n" +
 	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\x12$\n" +
-	"\rprocess_nonce\x18\xfa\x01 \x01(\x06R\fprocessNonce\"\x83\x01\n" +
+	"\rprocess_nonce\x18\xfa\x01 \x01(\x06R\fprocessNonce\x120\n" +
+	"\x14has_failed_own_probe\x18\xfb\x01 \x01(\bR\x11hasFailedOwnProbe\"\x83\x01\n" +
 	"\x12ProbeStoreResponse\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12-\n" +
 	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12$\n" +

@@ -143,6 +143,7 @@ func (m *RegisterStoreRequest) CloneVT() *RegisterStoreRequest {
 	r.ReplacedNodeId = m.ReplacedNodeId
 	r.Version = m.Version.CloneVT()
 	r.ProcessNonce = m.ProcessNonce
+	r.HasFailedOwnProbe = m.HasFailedOwnProbe
 	if rhs := m.MetaPositions; rhs != nil {
 		tmpContainer := make([]*LogPosition, len(rhs))
 		for k, v := range rhs {
@@ -434,6 +435,9 @@ func (this *RegisterStoreRequest) EqualVT(that *RegisterStoreRequest) bool {
 		return false
 	}
 	if this.ProcessNonce != that.ProcessNonce {
+		return false
+	}
+	if this.HasFailedOwnProbe != that.HasFailedOwnProbe {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -886,6 +890,18 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFailedOwnProbe {
+		i--
+		if m.HasFailedOwnProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ProcessNonce != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessNonce))
@@ -1325,6 +1341,9 @@ func (m *RegisterStoreRequest) SizeVT() (n int) {
 	}
 	if m.ProcessNonce != 0 {
 		n += 10
+	}
+	if m.HasFailedOwnProbe {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2461,6 +2480,26 @@ func (m *RegisterStoreRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProcessNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedOwnProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailedOwnProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4029,6 +4068,26 @@ func (m *RegisterStoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ProcessNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedOwnProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailedOwnProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -265,11 +265,14 @@ func (h *snapshotHolder) ageEntries() {
 	}
 }
 
-// addPastEntry is addEntry for a timestamp that GC may be about to pass. It returns once the hold protects ts.
+// addPastEntry is addEntry for a timestamp that GC may be about to pass. It returns once the hold protects ts, or meta has no space for it.
 func (h *snapshotHolder) addPastEntry(ctx context.Context, entry *holdEntry, ts kv.Timestamp) error {
 	entry.isInPast = true
 	h.addEntry(entry, ts)
 	err := h.updateHold(ctx, entry)
+	if kv.HasCode(err, pb.Code_CODE_DISK_FULL) { // The update loop tries again. Meanwhile the stores reject a read that GC has passed.
+		return nil
+	}
 	if err != nil {
 		entry.releaseHold()
 	}

@@ -208,8 +208,7 @@ func writeStateFile(directory *datadir.Directory, content state.State) error {
 		size := max(minSize, directory.GetSpareCapacity(stateFileName))
 		return directory.OverwriteFile(stateFileName, appendPadding(slices.Clip(encoded), size))
 	}
-	requiredSize := len(encoded) + paddingHeaderSize
-	reservedSize := max(minStateFileSize, 1<<bits.Len(uint(requiredSize+requiredSize/2)))
+	requiredSize, reservedSize := len(encoded)+paddingHeaderSize, getReservedSize(len(encoded))
 	if err = writePadded(reservedSize); err == nil && directory.GetSpareCapacity(stateFileName) < reservedSize {
 		err = writePadded(reservedSize) // The spare is the previous version, and needs the same size.
 	}
@@ -217,6 +216,12 @@ func writeStateFile(directory *datadir.Directory, content state.State) error {
 		err = writePadded(requiredSize)
 	}
 	return err
+}
+
+// getReservedSize returns the size to which a state of encodedSize bytes is padded if the disk has space.
+func getReservedSize(encodedSize int) int {
+	requiredSize := encodedSize + paddingHeaderSize
+	return max(minStateFileSize, 1<<bits.Len(uint(requiredSize+requiredSize/2)))
 }
 
 // appendPadding extends an encoded MetaState to exactly size bytes with its padding field. The field's length is a

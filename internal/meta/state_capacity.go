@@ -32,6 +32,10 @@ func (m *member) checkDiskSpace() {
 		capacity = max(m.capacities.getCapacity(m.nodeID), uint64(m.server.directory.GetOverwriteCapacity(stateFileName)))
 	}
 	m.capacities.byNodeID.Store(m.nodeID, capacity)
+	// A disk below its reserve may still have space, which only a write shows.
+	if capacity > 0 && uint64(getReservedSize(m.machine.getState().SizeVT())) > capacity {
+		m.host.RequestCheckpoint()
+	}
 }
 
 // getCapacity returns the last state_capacity of the member nodeID, or 0.

@@ -81,10 +81,13 @@ func (h *Host) runTruncation() {
 	}
 }
 
+// RequestCheckpoint is FlushCheckpoints without the wait.
+func (h *Host) RequestCheckpoint() { h.isCheckpointRequested.Store(true) }
+
 // FlushCheckpoints returns once the applied state of every group is durable, so that a restart need not replay it, or
 // when ctx ends.
 func (h *Host) FlushCheckpoints(ctx context.Context) {
-	h.isCheckpointRequested.Store(true)
+	h.RequestCheckpoint()
 	_ = h.pollUntil(ctx, pollInterval, func() (bool, error) { return !h.isCheckpointRequested.Load(), nil })
 }
 

@@ -13,6 +13,9 @@
 - **Second fix:** without free space, a few hundred new holds outgrew that padding, and meta stopped. A member on a full disk now reports the size of its
   files. The leader rejects a new hold name with `ErrDiskFull` once the state would exceed three quarters of that size on itself, or on a member that
   the quorum needs. Renewals and deletions of holds continue. An open snapshot without a hold ends with the GC retention.
+- **Its regression,** found by a model's review: on a disk that was only below its reserve, a burst of names made new holds, and so reads at a past timestamp, fail until the next checkpoint had
+  extended the files, up to 30 s later. A full member whose state needs more padding now checkpoints every second (`TestMetaExtendsItsStateFileWhileAFullDiskHasSpace`).
+  `OpenSnapshotAt` also continues without its hold, since the stores reject a read below the safe point.
 - **A second cause,** found by that fix's test: 32 concurrent callers filled the last two log segments between two checks for a truncation, 250 ms apart. The
   record of a truncation needs space too, so the log stopped until space was freed. Each failure to allocate a segment now starts that check, on stores too.
   Pacing the holds by their bytes was tried first, and failed: every sync takes a block of 4 KiB, however small its entries are.

@@ -66,6 +66,16 @@ func TestMetaRejectsNewHoldsBeforeItsStateOutgrowsAFullMajority(t *testing.T) {
 		if newRejectedCount == 0 || newRejectedCount > 256 {
 			t.Errorf("new_rejected_count=%d: expected 1 to 256", newRejectedCount)
 		}
+		for index := range 200 { // Short names take the rest of the space.
+			if s.Client.CreateHold(s.Context, fmt.Sprint(index), client.Timestamp(s.GetTimestamp()), time.Hour) != nil {
+				break
+			}
+		}
+		snapshot, err := s.Client.OpenSnapshotAt(s.Context, client.Timestamp(s.GetTimestamp()))
+		s.Require(err)
+		_, _, err = snapshot.GetValue(s.Context, []byte("a"))
+		s.Require(err)
+		snapshot.Close()
 		s.Require(s.Client.DeleteHold(s.Context, fmt.Sprintf("%0200d", 0)))
 		s.SetValues("new", "a")
 		setDisksExhausted(false, followers[0])
@@ -74,5 +84,28 @@ func TestMetaRejectsNewHoldsBeforeItsStateOutgrowsAFullMajority(t *testing.T) {
 			t.Errorf("rejected_count=%d: expected none beside one full disk", rejectedCount)
 		}
 		setDisksExhausted(false, followers[1])
+	})
+}
+
+// The disks are below their reserve, but writes succeed. The next periodic checkpoint is over 20 s away.
+func TestMetaExtendsItsStateFileWhileAFullDiskHasSpace(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	useLargeSegments := func(n *testcluster.Node, config *node.Config) {
+		if n.Role == testcluster.RoleMeta {
+			config.MemoryLimit = 1 << 30
+		}
+	}
+	scenario.Run(t, testcluster.Config{ConfigureNode: useLargeSegments}, func(s *scenario.Scenario) {
+		for _, member := range s.ListMetaMembers() {
+			member.SetDiskFull(true)
+			defer member.SetDiskFull(false)
+		}
+		time.Sleep(3 * time.Second)
+		createLongHolds(s, 160, 160)
+		time.Sleep(3 * time.Second)
+		if rejectedCount := createLongHolds(s, 160, 160); rejectedCount > 0 {
+			t.Errorf("rejected_count=%d: expected none once the members have extended their files", rejectedCount)
+		}
 	})
 }

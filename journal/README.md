@@ -66,6 +66,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [incidents](incidents.md): Reporting the losses that no protocol prevents.
 - [lost-majority](lost-majority.md): Rebuilding ranges and meta after a majority of their disks is lost.
 - [excluded-replicas](excluded-replicas.md): When a store may delete a replica that its range has excluded.
+- [discarded-replicas](discarded-replicas.md): A full store deletes a lagging replica before it takes the snapshot.
 - [recovery-report](recovery-report.md): How a recovery finds every damaged transaction.
 
 ## Meta and the network

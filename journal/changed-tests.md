@@ -225,4 +225,17 @@ The verdicts are those of model-run testers who wrote none of the changes.
 | `TestHotKeyRecoversWhileCallersResolveTheirBatches`, `TestTimeoutExcludesTheQueuesOfASlowLink`, `TestMalformedPairIsRejected` | A request now expires in its store, and a pair may append a result. | As strict |
 | The tests of the limiter's floor, queue and rejections | They follow the floor of 1 instead of 512, and rejections by one store of 60 set no limit. | Acceptable, but `TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted` is now weak: its margin fell with the limit. |
 | The tests of the write budget | They follow [the new budget](network-waits.md). `TestLockResolutionsJoinOtherWritesWithinTheBudget` replaces `TestCommitsWaitLessThanReadsForTheSameBudget`, whose rule is gone. | The bound on a commit's wait is gone with that rule. |
-| `TestRestartSearch` | A run that meets [an open hang](bugs/voter-misses-a-split-and-loses-its-parent.md) ends as an expected failure. Seeds and schedules are unchanged. | Not reviewed |
+| `TestRequestsWithoutAnIndexCommitOnlyInTheSentSequence`, `TestDelayedDeleteHoldKeepsALaterHoldOfThatName`, `TestPromotedClusterRejectsEveryCursorOfItsUnfencedSource`, `TestShortListingOfABackupWithoutAnEndRecordIsRejected` | Expected failures that are now ordinary tests, with their scenarios and further ones. The second requires the delayed request to fail. | Not reviewed |
+| `TestOnlyTheSentSequenceOfMutationsCommits` | Without indexes, it now requires a rollback for every sequence, because both requests write one key. `TestRequestsThatCommuteNeedNoIndex` has the commit without indexes. | Not reviewed |
+| `TestCountIncludesRepeatedKeysAndIdenticalRequests` | It sends the index, which its repeated key now needs. | Not reviewed |
+| `TestBacklogBeyondTheSortSpaceIsReadInShorterIntervals`, `TestReportOfASurvivorBelowTheSafePointIsMarked` | Each has a further assertion. | Not reviewed |
+| `TestSlowWitnessesOnlyDelayTimestamps`, `TestRestartedMemberReachesAWitnessThroughARestartedStore`, `TestClientThatWasCutOffFollowsTheReplacementOfEveryMetaMember`, `TestOpenSnapshotReadsWithoutMetaAfterAPausedStoreHasResumed`, `TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers`, `TestMetaImagesFromAStartWithoutStoresResume` | Expected failures that are now ordinary tests, with the same timeouts. Their steps for the operator's remedy are gone. | Not reviewed |
+| Every test with `SetDiskExhausted`, the simulation included | Stricter: a `WriteAt` past the end of a file now fails too. | Not reviewed |
+| `TestRestoreWithLittleMemoryShrinksItsStepsOrNamesTheCommit` | Now `TestRestoreWithLittleMemoryShrinksItsSteps`. It required the failure at a large commit, and now requires every row. | Not reviewed |
+| `TestLagOfABlockedConsumerKeepsGrowing` | Ordinary. Its consumer has no hold, and `TestLagOfADeadConsumerLastsAsLongAsItsHold` covers one with a hold. | Not reviewed |
+| `TestOperatorEndsTheHoldOfAnOpenSnapshot` | Ordinary, and moved to package `client`. It also checks the reads. | Not reviewed |
+| `TestStatusOffersNoRecoveryThatGivesUpARunningStore`, `TestRestoreReplaysACommitAboveAQuarterOfTheMemoryLimit`, `TestPartialDeletesOfALargeRangeFreeACriticalFollower`, `TestWritesToLargeRangesContinueWithOneFullAndTwoLowDisks` | Ordinary. | Not reviewed |
+| deploy/prometheus/alerts_test.yml | A former leader's stale lag is 60 s instead of 900 s, since the rule takes the maximum. Such a series lasts a minute. | Not reviewed |
+| `TestRestartSearch` | It no longer tolerates the hang after a missed split, nor a wait within 5 s of a graceful stop. Two new kinds are outside CI. The schedules of the existing seeds are unchanged. | Stricter; not reviewed |
+| `TestRightRangeElectsALeaderWithVotersRemovedFromTheLeftRange`, `TestNewVoterDoesNotAwaitAStoreThatHadStoppedGracefully`, `TestStoreOnAnEmptyDiskJoinsDespiteALateHeartbeatOfItsPredecessor`, `TestTwoStoresRestartBesideOneThatOneOfThemStillAwaits` | Expected failures that are now ordinary tests, with the same faults. The last two have a second case. | Not reviewed |
+| The simulation's `checkNumberedWallet` | It reads the counter, the balance and the entries concurrently, with the same assertions. Its first read had waited for the commit, which hid a planted bug. | Not reviewed |

@@ -26,4 +26,4 @@ the likely cause of the frames: at that rate a range often has no commit within 
 ## What remains
 
 After a pause of all nodes for 3 s, at a round trip of 4 ms and with 48 clients, plain transfers at 48% of the capacity had their p99 back within 10 s. The documented transfer at 39% still failed calls 25 s
-later: the stores rejected 60,000 requests a second, about the sum of the clients' retry budgets. With lower floors of the clients' limiter no call failed, so that loop is in overload control.
+later: the stores rejected 60,000 requests a second, about the sum of the clients' retry budgets. With lower floors of the clients' limiter no call failed, so that loop is in overload control. It is [gone](overload-on-idle-cores.md#faults).

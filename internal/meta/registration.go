@@ -135,7 +135,8 @@ func (l *leader) probeOriginalStore(ctx context.Context, request *pb.RegisterSto
 		}
 		holder = findStoreProcess(ctx, peer, record)
 	}
-	if holder == nil && request.HasFailedOwnProbe { // No node can use the sender yet, and the original may still be paused.
+	// No node can use the sender yet, and the original may still be paused. The address of a retired id may lead to its successor instead.
+	if holder == nil && request.HasFailedOwnProbe && !state.IsRetired(record) {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "neither meta nor store node_id=%d itself reaches a store at %s: check its --advertise address",
 			record.NodeId, record.Address)
 	}

@@ -12,5 +12,8 @@
 - **Limits, by reasoning:** the second fact needs a committed tick of the second history. One that ended before that, with the same term and at least the same index, would pass. So would one with the same term on images from before an earlier resumption.
 - **Open:** C's records of the second history make the newest directories of A and B look old, so meta waits until C starts on an empty directory. If they have restarted more often than in the second history, C's
   later term can win the election instead. Meta then lacks the hold until it has merged their state, and reports an incident. C cannot just stop when it lacks a witness's entry: after a lost history, one witness that returns would stop every member.
+- **Open in `perkv recover meta`,** found by the same review: it keeps the state with the latest term, so it drops a hold that a running newest directory has, and reports that loss. An attempt preferred a member that has applied
+  the witnesses' last entry, and records their incarnations. It kept the hold in only 7 of 15 runs, probably because a disk's commit index lags behind that entry, and was removed. Without that condition, a lagging member could displace a
+  complete one. Merging the holds of all members is untried. `TestMetaRecoveryPrefersANewestDiskToASecondHistory` is the expected failure.
 - **Tests:** `TestLaggingMemberProvesNoSecondHistoryComplete` failed in both variants without the fix. Its reused term needs the second fact, which also covers its other variant.
   `TestOldMetaDisksResumeBesideALogWithUnwitnessedTerms` fails without the ends of the terms. `TestNewestDisksRecoverMetaBesideALaggingMemberOfASecondHistory` is the expected failure, and checks the remedy.

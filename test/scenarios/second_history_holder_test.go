@@ -26,6 +26,7 @@ func forkBesideALaggingMember(s *scenario.Scenario, isTermReused bool) (lagging 
 		s.Network.ResumeHost(leader.Name)
 	}
 	createReportHold(s)
+	time.Sleep(time.Second) // The logs record that it is committed.
 	cutPowerOfNodes(rolledBack...)
 	restoreNewestDisks = copyDisks(rolledBack...)
 	restoreImages()
@@ -102,5 +103,23 @@ func TestOldMetaDisksResumeBesideALogWithUnwitnessedTerms(t *testing.T) {
 		s.Network.HealPartitions()
 		s.RestartNodes(s.ListMetaMembers()...)
 		waitForReportHold(s)
+	})
+}
+
+func TestMetaRecoveryPrefersANewestDiskToASecondHistory(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	knownbug.ExpectFailure(t, "a recovery keeps the state with the latest term", func() (violation error) {
+		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+			_, restoreNewestDisks := forkBesideALaggingMember(s, false)
+			restoreNewestDisks()
+			s.RestartNodes(s.ListMetaMembers()...)
+			time.Sleep(3 * time.Second)
+			s.RecoverMeta()
+			status, err := s.GetStatus(s.Context)
+			s.Require(err)
+			violation = checkReportHold(status)
+		})
+		return violation
 	})
 }

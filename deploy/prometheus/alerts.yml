@@ -126,12 +126,16 @@ groups:
           description: "Add stores."
 
       - alert: PerkvOverloaded
-        expr: rate(perkv_store_refused_requests_total[2m]) > 1
+        # Clients back off after a few rejections, and then reject their own calls. No conflict or condition fails a call "begin".
+        expr: >-
+          rate(perkv_store_refused_requests_total[2m]) > 1 or
+          sum by (job) (rate(perkv_client_call_errors_total{call="begin"}[2m])) >
+          1 + 0.1 * sum by (job) (rate(perkv_client_call_duration_seconds_count{call="begin"}[2m]))
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refuses requests because its CPUs are saturated."
-          description: "Add stores or cores, or reduce the load."
+          summary: "{{ or $labels.instance \"A client\" }} refuses requests because of an overload."
+          description: "Add stores or cores, also for the clients, or reduce the load."
 
       - alert: PerkvSlowLogSync
         expr: histogram_quantile(0.99, rate(perkv_raft_sync_latency_seconds_bucket[5m])) > 0.1

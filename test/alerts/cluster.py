@@ -53,14 +53,14 @@ class Node:
         self.cluster, self.role, self.zone, self.process, self.memory_limit = cluster, role, zone, None, "256MiB"
         self.address, self.http_address = cluster.environment.allocate_address(), cluster.environment.allocate_address()
         self.http_address = self.http_address.replace("127.0.0.1", "localhost")
-        self.disk_path = cluster.directory / f"{role}{index}"
+        self.disk_path, self.command_prefix = cluster.directory / f"{role}{index}", []
 
     def start_process(self):
         cluster = self.cluster
         self.process = cluster.environment.start_process([
-            cluster.binary, self.role, "--data-directory", self.disk_path / "data", "--listen", self.address, "--http-listen", self.http_address,
-            "--join", cluster.endpoints, "--memory-limit", self.memory_limit, "--max-procs", "1", *cluster.tls_flags,
-            *(["--zone", self.zone] if self.zone else []),
+            *self.command_prefix, cluster.binary, self.role, "--data-directory", self.disk_path / "data", "--listen", self.address,
+            "--http-listen", self.http_address, "--join", cluster.endpoints, "--memory-limit", self.memory_limit, "--max-procs", "1",
+            *cluster.tls_flags, *(["--zone", self.zone] if self.zone else []),
         ], self.disk_path.with_suffix(".log"))
 
     def kill_process(self):

@@ -138,9 +138,12 @@ def block_compactions(cluster):
 
 @register_fault("PerkvOverloaded")
 def overload_store(cluster):
+    """The store shares one CPU with a busy loop, so that its clients can outrun it."""
+    pinning = ["taskset", "-c", min(os.sched_getaffinity(0))]
+    cluster.stores[0].command_prefix = [*pinning, "nice", "-n", 3]
     cluster.start_nodes()
-    os.setpriority(os.PRIO_PROCESS, cluster.stores[0].process.pid, 10)
-    cluster.start_command("bench", "wallet", "--wallet-count", 10000, "--rate", 10000, "--duration", "8m", "--quiet")
+    cluster.environment.start_process([*pinning, "sh", "-c", "while :; do :; done"], cluster.directory / "loop.log")
+    cluster.start_command("bench", "wallet", "--wallet-count", 10000, "--rate", 9000, "--process-count", 6, "--duration", "8m", "--quiet")
 
 
 @register_fault("PerkvZoneLossNotSurvivable", meta_zones=("a", "b", "c"), store_zones=("a", "a", "b"))

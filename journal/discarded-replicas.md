@@ -18,4 +18,7 @@ stops gracefully, writes the quarantine mark and the deletion in one batch, and 
 
 Cost: the store reopens, which affects all its replicas for a moment. Until the snapshot arrives, the range has no third copy of its old rows. That copy lacked the newer commits, and could not have served.
 
-Tests: `TestFullStoreDiscardsAReplicaOnlyAfterAProofAndKeepsItsVote`, `TestDiscardQuarantinesARangeUnlessItsCheckpointIsNewer`. Two concurrent discards have no test, and no run on real disks has had one.
+Tests: `TestFullStoreDiscardsAReplicaOnlyAfterAProofAndKeepsItsVote`, `TestDiscardQuarantinesARangeUnlessItsCheckpointIsNewer`. Two concurrent discards have no test.
+
+Still open, without a test: a lagging store just above its reserve accepts a snapshot that cannot fit, fails at the reserve, and repeats that every 4 s. Only offers on a full disk count, so it may never discard.
+A model-run tester saw that in 2 of 3 runs on a disk of 400 MiB; the third discarded after 20 s. A transfer that fails for lack of space should count as an offer too.

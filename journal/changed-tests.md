@@ -223,7 +223,7 @@ The verdicts are those of model-run testers who wrote none of the changes.
 | The two tests of a deposed leader beside old disks | Their setup [raced with an election](bugs/deposed-leader-tests-race-with-an-election.md). | As strict |
 | `TestIncidentOfALostPeerCausesAGap` | It loses a real commit, instead of reporting a made-up incident. | As strict |
 | `TestHotKeyRecoversWhileCallersResolveTheirBatches`, `TestTimeoutExcludesTheQueuesOfASlowLink`, `TestMalformedPairIsRejected` | A request now expires in its store, and a pair may append a result. | As strict |
-| The tests of the limiter's floor, queue and rejections | They follow the floor of 1 instead of 512, and rejections by one store of 60 set no limit. | Acceptable, but `TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted` is now weak: its margin fell with the limit. |
+| The tests of the limiter's floor, queue and rejections | They follow the floor of 1 instead of 512, and rejections by one store of 60 set no limit. | Acceptable. `TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted` had become weak, and now fails with a margin of one latency. |
 | The tests of the write budget | They follow [the new budget](network-waits.md). `TestLockResolutionsJoinOtherWritesWithinTheBudget` replaces `TestCommitsWaitLessThanReadsForTheSameBudget`, whose rule is gone. | The bound on a commit's wait is gone with that rule. |
 | `TestRequestsWithoutAnIndexCommitOnlyInTheSentSequence`, `TestDelayedDeleteHoldKeepsALaterHoldOfThatName`, `TestPromotedClusterRejectsEveryCursorOfItsUnfencedSource`, `TestShortListingOfABackupWithoutAnEndRecordIsRejected` | Expected failures that are now ordinary tests, with their scenarios and further ones. The second requires the delayed request to fail. | Not reviewed |
 | `TestOnlyTheSentSequenceOfMutationsCommits` | Without indexes, it now requires a rollback for every sequence, because both requests write one key. `TestRequestsThatCommuteNeedNoIndex` has the commit without indexes. | Not reviewed |

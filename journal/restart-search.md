@@ -66,6 +66,7 @@ The rare losses thus need hundreds to thousands of seeds. A clean run of a few t
 | [A new voter waits for a stopped store](bugs/new-voter-awaits-a-stopped-store.md) | Fixed |
 
 About 7,900 schedules ran on 3 cores while the fixes landed. The last 1,100 found the old witness, so further runs may find more. 15 repeats of the 36 seeds of CI passed. No run of an hour has been made.
+After the fixes for voters without a replica, 2,273 schedules passed in about 30 minutes on 3 shared cores, with no tolerated hang. 288 of them were six repeats of CI's seeds, and 228 had `-running-lost-stores`.
 
 ## Limits
 

@@ -10,7 +10,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
@@ -52,14 +54,32 @@ func TestReadmeExampleRuns(t *testing.T) {
 	}
 }
 
+func readFeedWithHold(t *testing.T, endpoint string) {
+	database, err := client.NewClient(t.Context(), client.Config{Endpoints: []string{endpoint}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer database.Close()
+	result, err := database.ExecuteBatch(t.Context(), client.SetValue([]byte("key"), []byte("value")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := client.WatchOptions{After: result.CommitTS - 1, HoldName: "consumer", HoldTTL: time.Hour}
+	for _, err := range database.WatchChanges(t.Context(), nil, nil, options) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		break
+	}
+}
+
 func TestAlertRulesAndDocsNameExportedMetrics(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--store-count", "3", "--meta-count", "1")
-	// One metric has series only after a change feed has read, and another only during a maintenance.
-	commitTS := s.runCommand("put", "key", "value")
-	s.runCommand("watch", "--after", commitTS, "--until", commitTS)
+	// Two metrics have series only after a change feed with a hold has read, and another only during a maintenance.
+	readFeedWithHold(t, cluster.Nodes[0].Address)
 	s.runCommand("node", "maintain", cluster.Nodes[1].Address, "--timeout", "2m")
 	exposition := fetchGatewayMetrics(t, s, cluster)
 	for _, node := range cluster.Nodes {

@@ -452,3 +452,20 @@ They are of an earlier version, and the audits precede the fix of a [lost commit
 | Partitions and delays | 27 | 25 | 16 | 15 |
 | Faults with old disks on a minority; with empty or absent disks | 12; 4 | 15; 5 | 7; 4 | 14; 5 |
 | Old disks on all meta members | 3 | 4 | 3 | 3 |
+
+### Against 469ac2b4
+
+Commit `58a5aa09`, built without cgo as the releases are, ran alternately with the release, without an error. Every run is a † run, and the release waited longer for the host in each pair, which raises the ratios.
+
+| Load | This version | 469ac2b4 | Ratio of the medians |
+| --- | --- | --- | --: |
+| 3 stores, saturated, transfers/s | 65,861, 68,009, 82,726 | 66,369, 77,689, 68,670 | 0.99 |
+| 32 client processes | 55,664, 57,748, 70,230 | 57,680, 66,828, 62,796 | 0.92 |
+| 24 stores | 47,222, 49,426, 54,742 | 41,170, 38,486, 52,517 | 1.20 |
+| 400 ranges | 66,545, 72,739, 72,889 | 59,470, 56,735, 69,098 | 1.22 |
+| Interactive, uniform skew | 71,864, 71,814, 66,890 | 57,420, 65,277, 71,039 | 1.10 |
+| 30,000/s from 8 processes: transfer; read p99, ms | 14, 11, 15; 6.0, 4.8, 5.6 | 28, 19, 16; 9.4, 9.3, 6.2 | |
+| 20,000/s into one wallet: transfer p99, ms | 10, 9.2, 11 | 15, 11, 11 | |
+
+On a quieter host, [six runs of each](../journal/overload-on-idle-cores.md#throughput-against-469ac2b4) with 32 client processes and a later commit had a ratio of 1.00.
+On a quieter host, `c9f2010b` gained only 1 to 6%, so most of the gains above were the host's.

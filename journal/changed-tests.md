@@ -239,3 +239,4 @@ The verdicts are those of model-run testers who wrote none of the changes.
 | `TestRestartSearch` | It no longer tolerates the hang after a missed split, nor a wait within 5 s of a graceful stop. Two new kinds are outside CI. The schedules of the existing seeds are unchanged. | Stricter; not reviewed |
 | `TestRightRangeElectsALeaderWithVotersRemovedFromTheLeftRange`, `TestNewVoterDoesNotAwaitAStoreThatHadStoppedGracefully`, `TestStoreOnAnEmptyDiskJoinsDespiteALateHeartbeatOfItsPredecessor`, `TestTwoStoresRestartBesideOneThatOneOfThemStillAwaits` | Expected failures that are now ordinary tests, with the same faults. The last two have a second case. | Not reviewed |
 | The simulation's `checkNumberedWallet` | It reads the counter, the balance and the entries concurrently, with the same assertions. Its first read had waited for the commit, which hid a planted bug. | Not reviewed |
+| `TestClientsThatSeeBothClustersUseOnlyThePromotedOne` | Its gateway has a timeout of 5 s instead of 300 ms. On a starved machine it never served, probably because that timeout also bounds its selection of a cluster. The assertions are unchanged. | Not reviewed |

@@ -93,7 +93,7 @@ func TestClientsThatSeeBothClustersUseOnlyThePromotedOne(t *testing.T) {
 	endpoints := p.listAllEndpoints()
 	running, pinned := p.requireClient(endpoints, "", p.sourceID), p.requireClient(endpoints, p.sourceID, p.sourceID)
 	gatewayAddress := findFreeAddress(t)
-	p.source.startCommand("gateway", "--listen", gatewayAddress, "--endpoints", strings.Join(endpoints, ","), "--timeout", "300ms")
+	p.source.startCommand("gateway", "--listen", gatewayAddress, "--endpoints", strings.Join(endpoints, ","), "--timeout", "5s")
 	gateway := newGatewayClient(t, &localcluster.Cluster{GatewayAddress: gatewayAddress}, nil)
 	waitUntil(t, "the gateway serves", func() bool { return writeThroughGateway(t.Context(), gateway, "k", "before") == nil })
 

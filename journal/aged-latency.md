@@ -149,3 +149,18 @@ Every eighth miss may now start one beyond that limit. One restart each, in this
 
 **Each of them had a second backlog**, from 26, 20 and 10 s, which lasted until the end at 30 s in the first two. It was not traced. In run D, commits to Pebble took up to 450 ms just before a collection, which suggests a new
 memtable in untouched memory. Runs C and D, before this change and with more data, failed calls from 21 and 12 s until their end. A cold page cache was not tried.
+
+## The long run against `469ac2b4`
+
+The command is that of [the manual](../docs/performance.md#40-million-wallets), and "current" is the build that `a46f8e39` recorded. † marks a contended host.
+
+One run of each build, without cgo, with default settings and from freshly loaded wallets. Both held their rate without an error, ran the report and verified every ledger.
+**Transfers are within their bound, and reads just outside theirs.**
+
+| Build | Transfer p50 / p99 / p99.9, ms | Read p50 / p99 / p99.9, ms | Busiest merchant p99, ms | Server / client CPU, µs | Log; table KB for a transfer, on all replicas |
+| --- | --- | --- | --: | --- | --- |
+| Current | 6.0 / 12 / 21 | 2.0 / 5.5 / 12 | 16 | 580 / 234 | 2.5; 3.6 |
+| `469ac2b4`† | 7.1 / 18 / 31 | 2.3 / 8.0 / 15 | 26 | 568 / 229 | 3.8; 3.6 |
+
+The vCPUs waited for the host for 5 s in the first row and for 43 s in the second, which explains an unknown part of the difference. The goal is 15 minutes within both bounds.
+These runs ended before the GC retention had passed, and compactions grow with the data.

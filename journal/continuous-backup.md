@@ -85,3 +85,21 @@ safe point before the ranges open, and a promotion that does not wait.
 
 The simulation ran with two of them. It caught the wrong change in 6 of 6 seeds, and the advancing cursor in none: that leaves a gap, which the backup reports
 and heals with a new base, so no restore is wrong. None of these tests had a fault in the cluster under restore, which hid a [stall](bugs/restore-refuses-its-own-probe.md).
+
+## Three pairs of runs at 20,000 transfers/s
+
+The command is that of [the manual](../docs/performance.md#continuous-backup-and-standby).
+
+One 32-core AMD EPYC machine and one disk hold both clusters and the backup's directory. The runs alternate with the mode `none`, without `FEED`. The lags of the backup and the standby are
+sampled from `perkv status`, which is itself up to 0.5 s late. At commit `85c01950`, every run held its rate without an error. Only the third pair was within the bounds.
+
+| 20,000 transfers/s | First pair | Second | Third |
+| --- | --- | --- | --- |
+| CPU time that the host withheld, s: alone; with a backup, a standby and a feed | 95; 126 | 18; 35 | 14; 1 |
+| Transfer / read p99 alone, ms | 33 / 10 | 17 / 5.8 | 11 / 4.3 |
+| With all three | 52 / 19 | 29 / 11 | 10 / 4.4 |
+| CPU of the primary's servers, µs: alone; with all three | 483; 460 | 574; 546 | 588; 590 |
+| Lag of the feed, s: median; maximum | 0.20; 0.36 | 0.18; 0.27 | 0.18; 0.24 |
+| Lag of the backup | 0.9; 1.6 | 0.7; 1.3 | 0.9; 1.1 |
+| Lag of the standby | 1.3; 1.9 | 1.1; 1.6 | 0.9; 1.5 |
+| `perkv promote`, s | 0.6 | 0.3 | 0.6 |

@@ -265,7 +265,7 @@ Virtual machines whose tunnels took about half of their CPU time, with an idle r
 
 These figures predate the [fast path](../docs/internals/batches.md).
 
-![Transfers per second from 3 to 1,000 stores](../docs/images/scaling.svg)
+![Transfers per second from 3 to 1,000 stores](scaling.svg)
 
 Each store has its own machine of 4 vCPUs. Latencies are p50 / p99 in ms.
 

@@ -119,3 +119,20 @@ With the leader alone on 2 vCPUs, the followers and the caller on one, and the s
 The changes are kept for their CPU time (the leader used 1.22 cores instead of 1.38, and 1.04 instead of 1.15, in one run each).
 **Their effect on the p99 is within the noise, and the goal is missed.** Even empty requests raise it, so cheaper handlers cannot
 reach the goal. The directory would have to be served by another process or by a follower; that was not built.
+
+## A leader with two CPUs
+
+Recorded in `76fa613d`. The size of the directory has no effect on the p99, but timestamp requests share the leader's
+processors with heartbeats and look-ups. Below, each member has its own process, the leader has 2 vCPUs of a busy machine, and the
+stores send 4,000 heartbeats a second from another vCPU. Each row has at least four runs.
+
+```sh
+taskset -c 2 go test ./internal/meta -run '^$' -bench 'Oracle/.*/connections=1$' -benchtime 40000x \
+  -leader-cpus 0-1 -store-cpus 3 -lookup-interval 1s    # Or 50ms.
+```
+
+| Directory | p50 of a single caller, ms | p99, ms |
+| --- | --- | --- |
+| Empty | 0.16 to 0.20 | 0.26 to 0.35; once 0.75 |
+| 150,000 ranges, 1,000 look-ups/s | 0.21 to 0.22 | 0.68 to 0.82 |
+| 150,000 ranges, 20,000 look-ups/s | 0.21 to 0.23 | 1.7 to 3.1 |

@@ -49,7 +49,7 @@ in the first version's rounds of 46 s, and for 372, 202 and 60 s in the new vers
 The ratios of the medians are 12 and 2.0. The pairs give 9.3, 13 and 11, and 2.4, 1.9 and 1.7: the uniform ratio falls with the steal.
 
 ### A backup, a standby and a feed at 20,000 transfers/s
-These runs followed the new version's above, and [the manual](../docs/performance.md#continuous-backup-and-standby) has all of them. The lags meet their targets of 1 s for the feed and 10 s for the
+These runs followed the new version's above, and [continuous-backup.md](continuous-backup.md#three-pairs-of-runs-at-20000-transferss) has all of them. The lags meet their targets of 1 s for the feed and 10 s for the
 others, and the servers' CPU time did not rise. In the first two pairs the p99 was 1.6 to 2 times as high with the three, but so was the steal (1.3 and 1.9 times), so only the third pair shows
 that they leave the latency unchanged. Over 14 s of load, `perkv watch` used 5.8 to 6.6 s of CPU time, `perkv backup` 1.0 to 1.4 s and the applier 2.7 to 3.7 s.
 
@@ -100,3 +100,20 @@ The profiles spread the growth since `32609ad` over four overlapping parts, none
 On 3 stores that work saves no measurable server CPU time.
 
 The manual used to give 64,514, 79,966 and 78,633 transfers/s for one client on 32 cores, at `d0aa8ed`.
+
+## `c9f2010b` against `469ac2b4`
+
+The command and the rows are those of [the manual](../docs/performance.md#throughput-and-latency).
+
+Commit `c9f2010b`, built without cgo as the releases are, ran alternately with the release, without an error. Each set of all rows waited for the host for 4 to 10 s, and two of the release's for over 20 s.
+No difference exceeds the spread of the release's runs.
+
+| Load | This version | 469ac2b4 | Ratio of the medians |
+| --- | --- | --- | --: |
+| 3 stores, saturated, transfers/s | 81,921, 75,489, 77,964 | 67,454, 79,715, 75,320 | 1.04 |
+| 32 client processes | 68,850, 66,891, 67,184 | 59,334, 66,291, 64,936 | 1.03 |
+| 24 stores | 52,555, 53,353, 52,936 | 50,782, 52,588, 53,890 | 1.01 |
+| 400 ranges | 74,602, 71,364, 73,739 | 69,316, 66,396, 72,459 | 1.06 |
+| `--api interactive --skew uniform` | 72,013, 70,809, 72,254 | 70,422, 68,734, 71,482 | 1.02 |
+| 30,000/s from 8 processes: transfer; read p99, ms | 11.9, 13.0, 12.2; 4.8, 4.9, 4.4 | 13.5, 14.4, 12.1; 5.9, 6.2, 4.6 | |
+| 20,000/s with `--skew single`: transfer; read p99, ms | 9.0, 10.1, 9.5; 2.5, 2.7, 2.4 | 9.5, 10.4, 10.4; 2.9, 3.2, 2.5 | |

@@ -199,3 +199,18 @@ minutes 4 and 5 of a closed loop. `election_timeouts_total` stayed constant for 
 an hour**: the second was stopped for a newer build, and the rest of the first and the whole of that repeat were lost with their
 machines. Both were overloaded at times, the second with 2.9 million errors; see
 [single-machine.md](single-machine.md#garbage-collection-comes-in-bursts). A capacity must be measured after the GC retention has passed.
+
+## The figures of 1,000 stores
+
+Recorded in `ab76a59b`. Latencies are p50 / p99 in ms. This run predates the [fast path](../docs/internals/batches.md), and **its stores shared machines**: 8 store processes on each machine of 2 vCPUs, with 20,000 wallets and 4 closed-loop clients
+for each store, under merchant skew. The figures compare with each other, not with those above.
+
+| Stores | Machines | Transfers/s | For each store | Transfer | Read | Errors |
+| --: | --: | --: | --: | --- | --- | --: |
+| 64 | 8 | 612 | 9.6 | 189 / 671 | 42 / 207 | 0 |
+| 1,000 | 125 | 5,860 | 5.9 | 260 / 1,374 | 77 / 268 | 18, in the warm-up |
+
+- A store of the large cluster does 61% of the work of one in the small cluster. The target of 80% is missed.
+- The cluster split into 4,000 ranges, balanced them to 11 to 13 replicas on each store, and loaded its wallets in 43 s.
+- It lost 50 stores of one zone under load, without an error during the failover; the longest read of the next 10 s took 2.2 s.
+  All replicas were rebuilt 75 s later. During and after the rebuild, throughput fell by a quarter, for a few seconds by half, and 957 calls failed.

@@ -164,3 +164,22 @@ transfer of a second took 0.4 to 2.6 s. The target is 2 s.
 | A store 60 ms late for 18 s | 3.3 s | None. The median client's p99 was 130 ms before, up to 350 in the first 8 s, and 130 to 190 afterwards. |
 | A zone cut off for 12 s | 5.7 s | None. The p99 was normal after 7 s. An earlier run had 3.3 s. |
 | Power loss on every node, for 5 s | | 8.5 million. Without an operator, the first transfers committed 8 s after the restart, half of the load after 21 s, and all of it after 35 s. Calls of the backlog were still failing then, when the run ended. |
+
+## `629b0e09` against the release, and a sequenced run
+
+The cluster and the command are those of [the manual](../docs/scaling.md#60-stores).
+
+The release alternated with `629b0e09` on the same machines, without history, for 15 s each at 80,000/s and 10 s at saturation. The idle cluster of the other version ran beside it.
+
+| Load | Version | Transfers/s | Transfer | Read | Failed calls |
+| --- | --- | --: | --- | --- | --- |
+| 80,000/s | 469ac2b4 | Held | 73 / 301, 65 / 235 | 29 / 159, 28 / 128 | 0, 6,882 |
+| | This | Held | 66 / 216, 59 / 191 | 25 / 134, 22 / 123 | None |
+| 96,000 callers | 469ac2b4, 47 of the clients | 155,964 | 99 / 7,774 | 31 / 397 | 20,818 |
+| | This | 292,667 | 120 / 1,249 | 30 / 132 | 56 |
+
+This run of `562358d8` precedes [sequenced rounds](sequenced-rounds.md), which address its slowest transfers. It had no violation. Latencies are p50 / p99 in ms.
+
+| Load | Transfers/s | Transfer | Busiest merchant's p99 | Read | Round trip | Bounds | Server CPU, µs | Failed calls |
+| --- | --: | --- | --: | --- | --- | --- | --: | --: |
+| `--api sequenced` without history, 80,000/s for 2 minutes, `562358d8` | 80,005 | 66 / 535 | 7,426 | 24 / 127 | 4.2 / 36 | 305; 112 | 942 | 5 |

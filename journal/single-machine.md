@@ -162,3 +162,22 @@ pay a transfer twice. It is not built.
 - Pinning should have removed cache misses. The misses are on data that every request touches once (skiplist nodes,
   cache buckets, fresh allocations), not on lines that move between cores.
 - The huge page advice allocated the memory limit as one slice, on the belief that nothing touches it. See `bugs/README.md`.
+
+## A profile at saturation
+
+Recorded in `a73394c1`. Shares of a 40 s CPU profile of the three stores (`/debug/pprof/profile`) at saturation on 14 vCPUs, with 40 million wallets after 11 million
+transfers, applied to their 365 µs. The floor is an estimate from the costs of the building blocks on the same kind of machine, for a tree of
+3 to 4 levels. This one had 10 sorted runs.
+
+| Component | Floor, µs | Measured, µs |
+| --- | --: | --: |
+| Memtable inserts; flushes and compactions | 72 | 17; 75 |
+| The rest of applying: locks, version cache, recent writes | | 32 |
+| Point reads, nearly all the absence check of the payer's ledger entry | 17 | 29 |
+| Scans | 19 | 36 |
+| Raft's `Step` | 10 | 8 |
+| Log and syncs | 17 | 7 |
+| Sockets | 9 | 25 |
+| Goroutine scheduling; marking by Go's collector | | 11; 4 |
+| Batches, two-phase commit, latches, routing, encoding and the rest | 7 | 121 |
+| **Stores** | **151** | **365** |

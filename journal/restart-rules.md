@@ -136,3 +136,24 @@ A model-run review that wrote none of these rules read them, and ran schedules a
 
 The three changed tests are as strict as before. Each of these removals fails the same ones in 10 of 10 runs, on a125263 and now: the term skip (both
 `TestPendingCandidate…` tests), the skip and the reported terms (all three), and `syncSkippedTerms` (the third).
+
+## The rules with all their cases
+
+As of `66b744cb`. [The manual](../docs/internals/replication.md#restarts) has the model, and the files of `internal/multiraft` state the invariants of each case.
+
+| State | Rule |
+| --- | --- |
+| The peer has not responded | A replica that could form a majority with the voters that have not responded, is suspended: it does not vote, campaign, acknowledge or attest. |
+| That peer is a voter, but the others suffice | The replica raises its term by 2^20, and stays suspended until enough other voters have *promised* that term: they sync it, and then report their log ends again. The absent voter, which may still lead, can then complete no quorum with a lost acknowledgement or vote. A promise needs a direct link without a fence. A range that a later split creates needs none. |
+| The peer has restarted too, in a group of five or more | Its disk may be old as well, so its response is provisional until its own comparison ends and it has every entry of which it has only been told, or the witnesses that could replace an absent member confirm a meta member's disk. Such voters count as unresponsive, as many as form a minority with the replica. The other voters are queried again. A peer whose disk lacks the group, or has it with fewer voters, or with older ones while it awaits a store, gives no promise that counts, and reports its comparison with the voters that other responses or fences name. |
+| The peer has restarted too, and awaits a voter that the replica does not | It may have led, so the replica counts that voter as unresponsive as well. That ends once the peer's record in meta says that it had fenced that voter and caught up in the group before its last crash. |
+| The peer is lost, in a group of five or more | It counts as unresponsive, but is not awaited. If its response was needed, every other voter is queried again instead, even across a fence, and gives a promise, since the peer may still run. A voter without a replica creates an empty one for that. A candidate whose voters the disk lacks is queried before it gets a vote, even one that was lost itself. The store's record in meta keeps that loss across restarts. |
+| A leader has not responded | While a store awaits any peer, or after the loss of such a peer, it follows and attests a leader only after that leader has responded, which names its voters. That holds for a candidate too. |
+| A candidate has newer voters | The replica votes once a response has named them, unless they would suspend it. A voter that lags behind the replica's membership is queried for that group. |
+| A log has a membership change that is not applied | Another voter may have applied it. While the store awaits any peer, the replica is suspended if the new voters include an awaited one, or a majority that has not responded. |
+| The group has four voters and a learner | The learner may have become the fifth voter, so every rule applies to the four and to the five. |
+| The disk lists voters that have been replaced | They have no quorum: a majority of them [has recorded](../docs/internals/replication.md#moving-a-replica) the change, so its old disks are detected. After a restart that precedes the finalization of an upgrade, a store that awaits any peer also suspends a replica whose voters include a removed store, and counts a voter as unresponsive if it is lost or responds that it no longer has the range. |
+| The peer's term is higher | The replica adopts that term, and votes only in later ones. |
+| The replica is a learner | It may have lost its promotion. It follows a leader only after that node has responded, and is suspended like a voter if a response lists it as one. |
+| The peer's log is ahead | Until it has caught up, the replica votes only for logs as recent, and follows no leader of an earlier term. |
+| A leader contradicts a committed entry | A store exits and keeps its id and data. This needs the loss of a majority, or a wrong `node declare-lost`. A meta member saves its bounds, ids and holds for the leader to merge, and takes the leader's snapshot. A stopped store or a difference is an [incident](../docs/operations.md#incidents). |

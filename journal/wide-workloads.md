@@ -75,3 +75,22 @@ version cache's write fill 19%, growing slices 7%, the memtable 6%, the recent-w
   4.36 s with. The tree's share of the profile went from 26% to 24%, and for transfers from 12% to 14%. Not kept.
 - The write fill stays: without it the first read of every wallet goes to Pebble, at 14 µs.
 - A large gain needs a load that bypasses locks and ingests tables. Not built.
+
+## The cost of the storage engine's operations
+
+`go test ./internal/mvcc -run '^$' -bench 'Wallets|LargeTransaction|ManyVersions'`: one million wallets with two versions of the balance and two ledger entries each.
+Recorded in `c4f019cb`. Flushes and compactions run on other cores and are not included. Reads from Pebble are means of two runs with a block cache smaller than the tables, as on a large store,
+so most blocks come from the page cache. The collected version is the median of three runs, with the default cache, which holds these tables.
+
+| Operation | Time |
+| --- | --- |
+| Point read from the version cache; from Pebble; of an absent key | 1.2; 25; 7.0 µs |
+| Key of an ascending 1,000-key read, cached; not cached | 0.58; 1.9 µs |
+| Scan of 11 rows | 37 µs |
+| Row of a long scan, forward; reverse | 0.80; 0.75 µs |
+| Nine reads of a key with 100,000; a million versions | 30; 28 µs |
+| Prewrite and commit of 4 keys, evaluated and applied; applied only | 20; 15 µs |
+| Key of a 500,000-key transaction, with a checkpoint | 2.7 µs |
+| Collected version; its share of the compaction that follows in an idle range | 1.0; 2.6 µs |
+
+One range applies its log on one thread, which limits it to about 65,000 four-key transactions a second here.

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -96,7 +98,13 @@ func getStatusCode(err error) int {
 }
 
 func decodeBody(request *http.Request, body any) error {
-	decoder := json.NewDecoder(request.Body)
+	content, err := io.ReadAll(request.Body)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return fmt.Errorf("%w: the body exceeds %d bytes", errInvalidRequest, maxBodySize)
+	} else if err != nil {
+		return fmt.Errorf("read the body: %w", err) // This is not final, because an earlier attempt may have paid.
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(body); err != nil {
 		return fmt.Errorf("%w: decode the JSON body: %w", errInvalidRequest, err)

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/perkv/perkv/client"
 )
@@ -70,6 +72,10 @@ func validateNames(names ...string) error {
 	for _, name := range names {
 		if name == "" || len(name) > maxNameSize {
 			return fmt.Errorf("%w: a wallet name or an id has %d bytes: expected 1 to %d", errInvalidRequest, len(name), maxNameSize)
+		}
+		// The JSON decoder replaces every invalid character by utf8.RuneError, which would make different ids equal.
+		if strings.ContainsRune(name, utf8.RuneError) {
+			return fmt.Errorf("%w: the wallet name or id %q has an invalid character: expected UTF-8", errInvalidRequest, name)
 		}
 	}
 	return nil

@@ -1,14 +1,18 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/perkv/perkv/perkvtest"
@@ -88,6 +92,27 @@ func TestRepeatedRequestsHaveOneEffect(t *testing.T) {
 		t.Errorf("entries=%+v: expected %+v", entries, expected)
 	}
 	s.requireBalance("/wallets/grace", 100)
+}
+
+func TestTruncatedRepetitionIsNoFinalFailure(t *testing.T) {
+	s := startService(t)
+	transfer := Transfer{"1", "ada", "grace", 10}
+	s.sendTransfer(http.StatusOK, transfer)
+	body := io.MultiReader(bytes.NewReader(encodeRecord(transfer)[:5]), iotest.ErrReader(os.ErrDeadlineExceeded))
+	response := httptest.NewRecorder()
+	s.handler.ServeHTTP(response, httptest.NewRequest("POST", "/transfers", body))
+	if response.Code != http.StatusServiceUnavailable {
+		t.Errorf("status=%d body=%s: expected status=503 for a paid transfer", response.Code, response.Body)
+	}
+	s.sendRequest(http.StatusBadRequest, "POST", "/transfers", strings.Repeat(" ", maxBodySize+1))
+}
+
+func TestIDWithAnInvalidCharacterIsRejected(t *testing.T) {
+	s := startService(t)
+	for id, expectedStatus := range map[string]int{"caf\xe9": http.StatusBadRequest, `caf\ud800`: http.StatusBadRequest, "café": http.StatusOK} {
+		s.sendRequest(expectedStatus, "POST", "/transfers", `{"id": "`+id+`", "payer": "ada", "payee": "grace", "amount": 1}`)
+	}
+	s.requireBalance("/wallets/grace", 1)
 }
 
 func TestDeclinedTransferStaysDeclined(t *testing.T) {

@@ -86,8 +86,6 @@ func (c *catalog) loadResumedBase(ctx context.Context, resumed *marker) (*manife
 	entry := baseEntry{formatBaseDirectory(resumed.baseTS, c.ClusterID), resumed.baseTS}
 	if index := slices.IndexFunc(c.bases, func(listed baseEntry) bool { return listed.timestamp == resumed.baseTS }); index >= 0 {
 		entry = c.bases[index]
-	} else if !c.isContinuous() {
-		return nil, resumed.newOtherBackupError()
 	}
 	base, err := c.loadBase(ctx, entry)
 	if errors.Is(err, ErrDamaged) {

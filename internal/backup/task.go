@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -54,6 +55,11 @@ func (j *restoreJob) buildTask() restoreTask {
 // operator changes it.
 func (j *restoreJob) resolveTask(current *marker) (restoreTask, error) {
 	requested := j.buildTask()
+	// A single backup has no id, so its timestamp identifies it. A standby can outlast that base once a continuous backup has adopted it.
+	if current != nil && (!j.catalog.isContinuous() || current.task.backupID == noBackupID && current.task.mode != modeFollow) &&
+		!slices.Contains(j.catalog.bases, baseEntry{timestamp: current.baseTS}) {
+		return requested, current.newOtherBackupError()
+	}
 	if current == nil || current.task.mode == "" {
 		return requested, nil
 	}

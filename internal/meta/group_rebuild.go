@@ -115,7 +115,7 @@ func (s *Server) rebuildGroup(request *pb.RebuildMetaRequest) error {
 		}
 	}
 	s.pool.RaiseEpochs(&pb.RecoveryEpochs{MetaEpoch: request.MetaEpoch})
-	if s.unverifiedPosition = nil; request.State == nil {
+	if s.mayHaveForked = false; request.State == nil {
 		s.formerPeerAddresses = append(s.formerPeerAddresses, request.FounderAddress)
 		return nil
 	}

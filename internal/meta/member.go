@@ -121,7 +121,7 @@ func (s *Server) runMember(ctx context.Context) error {
 	}
 	s.rebuild.lastState.Store(m.getFullState().MetaState)
 	s.member.Store(nil)
-	s.formerPeerAddresses, s.unverifiedPosition = m.listPeerAddresses(), m.getUnverifiedPosition()
+	s.formerPeerAddresses, s.mayHaveForked = m.listPeerAddresses(), len(m.listUnverifiedStarts()) > 0
 	m.stop(nil)
 	closeError := m.host.Close()
 	m.goroutines.Wait()

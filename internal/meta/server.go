@@ -46,7 +46,7 @@ type Server struct {
 	genesisRequests chan genesisRequest
 	// formerPeerAddresses extends the join list after the node has retired an id. Only Run's goroutine uses it.
 	formerPeerAddresses []string
-	unverifiedPosition  *pb.LogPosition // Of the last member, from getUnverifiedPosition. Only Run's goroutine uses it.
+	mayHaveForked       bool // The last member had an unverified start, so its log may be a second history. Only Run's goroutine uses it.
 }
 
 // NewServer locks the data directory and listens, or fails at once.

@@ -91,7 +91,7 @@ func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *
 		witnessed = slices.MaxFunc([]*pb.EntryId{witnessed, answer.GetWitnessedEntry()}, kv.CompareEntries)
 		savedPositions = append(savedPositions, answer.GetPositions()...)
 	}
-	if !holder.containsEntry(witnessed) || holder.recordsOtherIncarnations(savedPositions) {
+	if !holder.containsEntry(witnessed) {
 		return nil
 	}
 	record := &pb.ResumptionRecord{VoteFloor: holder.LastEntry}
@@ -101,7 +101,7 @@ func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *
 			record.SequenceOffset = max(record.SequenceOffset, position.Sequence+sequenceMargin)
 		}
 	}
-	if !mayHaveForked(s.unverifiedPosition, logged) {
+	if !s.mayHaveForked {
 		return &resumption{record: record}
 	}
 	if replacement := s.fetchCommittedState(ctx, holder); replacement != nil {
@@ -110,31 +110,13 @@ func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *
 	return nil
 }
 
-// containsEntry reports whether the responder's log has entry, which may be nil. A later term does not prove that: a member that lagged
-// may have got it from a second history, which old disks wrote with it.
+// containsEntry reports whether the responder's log has entry, which may be nil. Neither a later term nor the same one proves that: a member
+// that lagged may have got it from a second history, which old disks wrote with it. One process writes only one log in a term, so the
+// leader's nonce does. Without a nonce, nothing is proven.
 func (p probe) containsEntry(entry *pb.EntryId) bool {
-	return entry.GetIndex() == 0 || slices.ContainsFunc(append(slices.Clip(p.TermEnds), p.LastEntry), func(end *pb.EntryId) bool {
-		return end.Term == entry.Term && end.Index >= entry.Index
+	return entry.GetIndex() == 0 || entry.LeaderNonce != 0 && slices.ContainsFunc(p.TermEnds, func(end *pb.EntryId) bool {
+		return end.Term == entry.Term && end.LeaderNonce == entry.LeaderNonce && end.Index >= entry.Index
 	})
-}
-
-// recordsOtherIncarnations reports whether the responder's state has another incarnation of a peer than the newest of saved. A second
-// history can repeat the term of an entry, but it starts with a restart that no witness has saved.
-func (p probe) recordsOtherIncarnations(saved []*pb.LogPosition) bool {
-	logged, newestByNodeID := state.State{MetaState: p.LoggedState}, map[kv.NodeID]*pb.LogPosition{}
-	for _, position := range saved {
-		if state.IsPositionAhead(position, newestByNodeID[position.NodeId]) {
-			newestByNodeID[position.NodeId] = position
-		}
-	}
-	for nodeID, newest := range newestByNodeID {
-		recorded := logged.GetPosition(nodeID)
-		hasResumed := newest.Incarnation >= recorded.GetIncarnation()+incarnationMargin // It saves its start without a leader.
-		if nodeID != p.Member.GetNodeId() && isVoter(logged.Membership, nodeID) && recorded.GetNonce() != newest.Nonce && !hasResumed {
-			return true
-		}
-	}
-	return false
 }
 
 // queryWitnesses returns the answer of each witness, or nil for a failed call.
@@ -165,6 +147,9 @@ func (m *member) answerStaleMember(ctx context.Context, response *pb.ProbeMember
 		}
 		response.LoggedState, response.LastEntry = m.describeLoggedState(), m.host.GetLastEntry(groupID)
 		response.TermEnds = m.host.ListTermEnds(groupID)
+		for _, end := range response.TermEnds {
+			end.LeaderNonce = m.getFullState().GetLeaderNonce(end.Term) // LoggedState may be a peer's.
+		}
 	}
 }
 

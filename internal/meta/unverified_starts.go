@@ -7,7 +7,6 @@ import (
 
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/fsutil"
-	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -87,18 +86,4 @@ func (m *member) checkUnverifiedStarts(recorded *pb.LogPosition) error {
 		}
 	}
 	return nil
-}
-
-// getUnverifiedPosition returns nil unless the log may belong to a second history.
-func (m *member) getUnverifiedPosition() *pb.LogPosition {
-	if len(m.listUnverifiedStarts()) == 0 {
-		return nil
-	}
-	return m.host.GetPosition()
-}
-
-// mayHaveForked reports whether the log at unverified, a result of getUnverifiedPosition, has an incarnation that logged does
-// not record. Its entries could then have a later term than those of logged, and win an election.
-func mayHaveForked(unverified *pb.LogPosition, logged state.State) bool {
-	return unverified != nil && logged.GetPosition(unverified.NodeId).GetNonce() != unverified.Nonce
 }

@@ -122,7 +122,7 @@ func (l *leader) runWitnessRounds(ctx context.Context) {
 		startTime, current := time.Now(), l.getState()
 		positions := &pb.LogPositions{
 			Positions:      l.listMemberPositions(), // They cover the acknowledgements of every entry of current.
-			WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex},
+			WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex, LeaderNonce: current.GetLeaderNonce(current.AppliedTerm)},
 			MetaSummary:    current.EncodeSummary(),
 		}
 		// Saved positions of a second history would replace the records that reveal it.

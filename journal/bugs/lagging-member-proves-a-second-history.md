@@ -4,16 +4,18 @@
 - **Symptom:** member C was down while A and B acknowledged a hold. They returned on images from before it, and all three ran without the stores. The stores then exposed A and B, but not C, whose disk had lost nothing.
   A and B resumed beside C. Meta served without the hold, and reported nothing. With a clock error it repeated timestamps. Every witness had a valid disk.
 - **Cause:** the proof of a resumption compared C's last entry with the witnesses' last one by term first. That is right within one history, but C had its later term from the second.
-- **Fix:** the proof needs two more facts.
-  - C's log contains the witnessed entry. C reports the end of each term in its log. Demanding that entry's term as C's last one would be simpler, but a graceful stop of all members ends in unwitnessed terms.
-  - C's state records the same incarnation of each other voter as the witnesses do. A second history can repeat the first one's term and outgrow its index, but it starts with a restart that no witness has saved.
-- **Cost:** old disks no longer resume by themselves if a member had restarted just before the last witnessed entry, or since, or if the valid member has truncated that entry's term. They need a newest directory or
-  `perkv recover meta`. Beside a member of 469ac2b4, which reports no terms, its last term must be that of the witnessed entry.
-- **Limits, by reasoning:** the second fact needs a committed tick of the second history. One that ended before that, with the same term and at least the same index, would pass. So would one with the same term on images from before an earlier resumption.
+- **Fix:** C's log must contain the witnessed entry, which its term, its index and the nonce of the leader's process identify. One process writes one log in a term, so that is exact. Each tick carries the nonce,
+  the state keeps it for the last 32 terms, and the witnesses save it with their entry. C reports the end and the nonce of each term in its log: a graceful stop of all members ends in unwitnessed terms.
+  A member with an unverified start now always replaces its log. It used to keep one whose incarnation C recorded, and its saved starts then stopped it again.
+- **What failed:** the first fix compared the incarnations that C records with those that the witnesses have saved. It had to exempt resumed members, so a second history in the same term on images from before a
+  resumption passed, and lost the hold in 5 of 6 runs in virtual time. By reasoning, so did one without a committed tick. It also refused every proof after a member's recent restart.
+- **Cost:** 10 bytes in each tick and each witness's file. Old disks do not resume by themselves if the valid member has truncated the witnessed entry's term or applied no tick of it, or if it or the last
+  leader runs 469ac2b4. They then need a newest directory or `perkv recover meta`. The new fields have no feature gate: that release ignores them, no command reads them, and their absence only causes that wait.
 - **Open:** C's records of the second history make the newest directories of A and B look old, so meta waits until C starts on an empty directory. If they have restarted more often than in the second history, C's
   later term can win the election instead. Meta then lacks the hold until it has merged their state, and reports an incident. C cannot just stop when it lacks a witness's entry: after a lost history, one witness that returns would stop every member.
 - **Open in `perkv recover meta`,** found by the same review: it keeps the state with the latest term, so it drops a hold that a running newest directory has, and reports that loss. An attempt preferred a member that has applied
   the witnesses' last entry, and records their incarnations. It kept the hold in only 7 of 15 runs, probably because a disk's commit index lags behind that entry, and was removed. Without that condition, a lagging member could displace a
   complete one. Merging the holds of all members is untried. `TestMetaRecoveryPrefersANewestDiskToASecondHistory` is the expected failure.
-- **Tests:** `TestLaggingMemberProvesNoSecondHistoryComplete` failed in both variants without the fix. Its reused term needs the second fact, which also covers its other variant.
+- **Tests:** `TestLaggingMemberProvesNoSecondHistoryComplete` failed in both variants without a fix, and `TestSecondHistoryOnImagesFromBeforeAResumptionProvesNothing` with the first one.
+  `TestOnlyEntriesOfTheSameLeaderProveAWitnessedEntry` covers a history without a tick, for which no scenario was found.
   `TestOldMetaDisksResumeBesideALogWithUnwitnessedTerms` fails without the ends of the terms. `TestNewestDisksRecoverMetaBesideALaggingMemberOfASecondHistory` is the expected failure, and checks the remedy.

@@ -1146,6 +1146,7 @@ type EntryId struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	LeaderNonce   uint64                 `protobuf:"fixed64,240,opt,name=leader_nonce,json=leaderNonce,proto3" json:"leader_nonce,omitempty"` // As in TermLeader, or 0 if it is unknown. Only meta sets it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1190,6 +1191,13 @@ func (x *EntryId) GetTerm() uint64 {
 func (x *EntryId) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *EntryId) GetLeaderNonce() uint64 {
+	if x != nil {
+		return x.LeaderNonce
 	}
 	return 0
 }
@@ -1763,10 +1771,11 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0fwitnessed_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\x12\"\n" +
 	"\fmeta_summary\x18\xf5\x01 \x01(\fR\vmetaSummary\x12\x1e\n" +
 	"\n" +
-	"meta_epoch\x18\xf6\x01 \x01(\rR\tmetaEpoch\"3\n" +
+	"meta_epoch\x18\xf6\x01 \x01(\rR\tmetaEpoch\"W\n" +
 	"\aEntryId\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xca\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\"\n" +
+	"\fleader_nonce\x18\xf0\x01 \x01(\x06R\vleaderNonce\"\xca\x01\n" +
 	"\bFinalLog\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
 	"\n" +

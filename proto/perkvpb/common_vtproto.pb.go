@@ -381,6 +381,7 @@ func (m *EntryId) CloneVT() *EntryId {
 	r := new(EntryId)
 	r.Term = m.Term
 	r.Index = m.Index
+	r.LeaderNonce = m.LeaderNonce
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1037,6 +1038,9 @@ func (this *EntryId) EqualVT(that *EntryId) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if this.LeaderNonce != that.LeaderNonce {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2210,6 +2214,14 @@ func (m *EntryId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaderNonce))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -2995,6 +3007,9 @@ func (m *EntryId) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.LeaderNonce != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5591,6 +5606,16 @@ func (m *EntryId) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderNonce", wireType)
+			}
+			m.LeaderNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9003,6 +9028,16 @@ func (m *EntryId) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderNonce", wireType)
+			}
+			m.LeaderNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -730,8 +730,10 @@ type MetaState struct {
 	Backups                      []*BackupRecord        `protobuf:"bytes,310,rep,name=backups,proto3" json:"backups,omitempty"`
 	Restore                      *RestoreRecord         `protobuf:"bytes,311,opt,name=restore,proto3" json:"restore,omitempty"`
 	Lineage                      *Lineage               `protobuf:"bytes,312,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// The last terms with a tick, oldest first. No command reads it, and a member of an earlier release drops it.
+	TermLeaders   []*TermLeader `protobuf:"bytes,240,rep,name=term_leaders,json=termLeaders,proto3" json:"term_leaders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaState) Reset() {
@@ -1030,6 +1032,66 @@ func (x *MetaState) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *MetaState) GetTermLeaders() []*TermLeader {
+	if x != nil {
+		return x.TermLeaders
+	}
+	return nil
+}
+
+// TermLeader identifies the process that has written the entries of a term. Members on old disks can elect a second leader in it.
+type TermLeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // As in the leader's LogPosition.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermLeader) Reset() {
+	*x = TermLeader{}
+	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermLeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermLeader) ProtoMessage() {}
+
+func (x *TermLeader) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermLeader.ProtoReflect.Descriptor instead.
+func (*TermLeader) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TermLeader) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermLeader) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // WitnessSets lists the stores that save the meta members' log positions. The ids are ascending.
 type WitnessSets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1043,7 +1105,7 @@ type WitnessSets struct {
 
 func (x *WitnessSets) Reset() {
 	*x = WitnessSets{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1117,7 @@ func (x *WitnessSets) String() string {
 func (*WitnessSets) ProtoMessage() {}
 
 func (x *WitnessSets) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1130,7 @@ func (x *WitnessSets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSets.ProtoReflect.Descriptor instead.
 func (*WitnessSets) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WitnessSets) GetNodeIds() []uint32 {
@@ -1110,13 +1172,14 @@ type MetaTick struct {
 	RetentionFloorExpiryUptimeMs uint64                 `protobuf:"varint,110,opt,name=retention_floor_expiry_uptime_ms,json=retentionFloorExpiryUptimeMs,proto3" json:"retention_floor_expiry_uptime_ms,omitempty"` // Raises that field of MetaState.
 	PausesRetention              bool                   `protobuf:"varint,70,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"`                                               // A range is unavailable: the time since the last tick does not count towards the GC retention.
 	PausesHolds                  bool                   `protobuf:"varint,71,opt,name=pauses_holds,json=pausesHolds,proto3" json:"pauses_holds,omitempty"`                                                           // No hold can be renewed: the time since the last tick does not count towards any TTL.
+	LeaderNonce                  uint64                 `protobuf:"fixed64,240,opt,name=leader_nonce,json=leaderNonce,proto3" json:"leader_nonce,omitempty"`                                                         // As in TermLeader. An earlier release neither sets nor reads it.
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *MetaTick) Reset() {
 	*x = MetaTick{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1191,7 @@ func (x *MetaTick) String() string {
 func (*MetaTick) ProtoMessage() {}
 
 func (x *MetaTick) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1204,7 @@ func (x *MetaTick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaTick.ProtoReflect.Descriptor instead.
 func (*MetaTick) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{11}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MetaTick) GetSample() *TimestampSample {
@@ -1200,6 +1263,13 @@ func (x *MetaTick) GetPausesHolds() bool {
 	return false
 }
 
+func (x *MetaTick) GetLeaderNonce() uint64 {
+	if x != nil {
+		return x.LeaderNonce
+	}
+	return 0
+}
+
 // NodeRegistration allocates an id if node.node_id is 0, and otherwise updates the addresses and the zone.
 type NodeRegistration struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1212,7 +1282,7 @@ type NodeRegistration struct {
 
 func (x *NodeRegistration) Reset() {
 	*x = NodeRegistration{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1294,7 @@ func (x *NodeRegistration) String() string {
 func (*NodeRegistration) ProtoMessage() {}
 
 func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1307,7 @@ func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRegistration.ProtoReflect.Descriptor instead.
 func (*NodeRegistration) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeRegistration) GetNode() *NodeRecord {
@@ -1278,7 +1348,7 @@ type DiscardedMetaState struct {
 
 func (x *DiscardedMetaState) Reset() {
 	*x = DiscardedMetaState{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1360,7 @@ func (x *DiscardedMetaState) String() string {
 func (*DiscardedMetaState) ProtoMessage() {}
 
 func (x *DiscardedMetaState) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1373,7 @@ func (x *DiscardedMetaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedMetaState.ProtoReflect.Descriptor instead.
 func (*DiscardedMetaState) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiscardedMetaState) GetOracleBound() uint64 {
@@ -1374,7 +1444,7 @@ type IncidentReport struct {
 
 func (x *IncidentReport) Reset() {
 	*x = IncidentReport{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1456,7 @@ func (x *IncidentReport) String() string {
 func (*IncidentReport) ProtoMessage() {}
 
 func (x *IncidentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1469,7 @@ func (x *IncidentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentReport.ProtoReflect.Descriptor instead.
 func (*IncidentReport) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IncidentReport) GetIncident() *Incident {
@@ -1426,7 +1496,7 @@ type IncidentOutbox struct {
 
 func (x *IncidentOutbox) Reset() {
 	*x = IncidentOutbox{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1508,7 @@ func (x *IncidentOutbox) String() string {
 func (*IncidentOutbox) ProtoMessage() {}
 
 func (x *IncidentOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1521,7 @@ func (x *IncidentOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentOutbox.ProtoReflect.Descriptor instead.
 func (*IncidentOutbox) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{15}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IncidentOutbox) GetReports() []*IncidentReport {
@@ -1502,7 +1572,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1584,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1597,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{16}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MetaCommand) GetCommand() isMetaCommand_Command {
@@ -2002,7 +2072,7 @@ type BackupJobs struct {
 
 func (x *BackupJobs) Reset() {
 	*x = BackupJobs{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2084,7 @@ func (x *BackupJobs) String() string {
 func (*BackupJobs) ProtoMessage() {}
 
 func (x *BackupJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2097,7 @@ func (x *BackupJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJobs.ProtoReflect.Descriptor instead.
 func (*BackupJobs) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{17}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupJobs) GetBackupCount() uint32 {
@@ -2060,7 +2130,7 @@ type ProbeMemberRequest struct {
 
 func (x *ProbeMemberRequest) Reset() {
 	*x = ProbeMemberRequest{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2142,7 @@ func (x *ProbeMemberRequest) String() string {
 func (*ProbeMemberRequest) ProtoMessage() {}
 
 func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2155,7 @@ func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberRequest.ProtoReflect.Descriptor instead.
 func (*ProbeMemberRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{18}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeMemberRequest) GetNodeId() uint32 {
@@ -2173,7 +2243,7 @@ type ProbeMemberResponse struct {
 
 func (x *ProbeMemberResponse) Reset() {
 	*x = ProbeMemberResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2255,7 @@ func (x *ProbeMemberResponse) String() string {
 func (*ProbeMemberResponse) ProtoMessage() {}
 
 func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2268,7 @@ func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberResponse.ProtoReflect.Descriptor instead.
 func (*ProbeMemberResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{19}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProbeMemberResponse) GetMember() *NodeRecord {
@@ -2401,7 +2471,7 @@ type JoinClusterResponse struct {
 
 func (x *JoinClusterResponse) Reset() {
 	*x = JoinClusterResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2483,7 @@ func (x *JoinClusterResponse) String() string {
 func (*JoinClusterResponse) ProtoMessage() {}
 
 func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2496,7 @@ func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterResponse.ProtoReflect.Descriptor instead.
 func (*JoinClusterResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{20}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JoinClusterResponse) GetNodeId() uint32 {
@@ -2468,7 +2538,7 @@ type RecordRecoveryRequest struct {
 
 func (x *RecordRecoveryRequest) Reset() {
 	*x = RecordRecoveryRequest{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2550,7 @@ func (x *RecordRecoveryRequest) String() string {
 func (*RecordRecoveryRequest) ProtoMessage() {}
 
 func (x *RecordRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2563,7 @@ func (x *RecordRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecordRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{21}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordRecoveryRequest) GetStoreEpoch() uint32 {
@@ -2608,7 +2678,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xdb\x0f\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\x9a\x10\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -2652,13 +2722,18 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0funreported_jobs\x18\x82\x02 \x01(\v2\x19.perkv.cluster.BackupJobsR\x0eunreportedJobs\x126\n" +
 	"\abackups\x18\xb6\x02 \x03(\v2\x1b.perkv.cluster.BackupRecordR\abackups\x127\n" +
 	"\arestore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordR\arestore\x121\n" +
-	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineageJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
+	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineage\x12=\n" +
+	"\fterm_leaders\x18\xf0\x01 \x03(\v2\x19.perkv.cluster.TermLeaderR\vtermLeadersJ\x04\b \x10!J\x04\b!\x10\"\"6\n" +
+	"\n" +
+	"TermLeader\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x85\x01\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
 	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\x12\x16\n" +
 	"\x06quorum\x18x \x01(\rR\x06quorum\x12\x1f\n" +
 	"\vnext_quorum\x18y \x01(\rR\n" +
-	"nextQuorum\"\xa9\x03\n" +
+	"nextQuorum\"\xcd\x03\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -2669,7 +2744,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12F\n" +
 	" retention_floor_expiry_uptime_ms\x18n \x01(\x04R\x1cretentionFloorExpiryUptimeMs\x12)\n" +
 	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetention\x12!\n" +
-	"\fpauses_holds\x18G \x01(\bR\vpausesHoldsJ\x04\b\x1e\x10\x1f\"\xa1\x01\n" +
+	"\fpauses_holds\x18G \x01(\bR\vpausesHolds\x12\"\n" +
+	"\fleader_nonce\x18\xf0\x01 \x01(\x06R\vleaderNonceJ\x04\b\x1e\x10\x1f\"\xa1\x01\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
 	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\x124\n" +
@@ -2813,7 +2889,7 @@ func file_perkvpb_meta_state_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_meta_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_perkvpb_meta_state_proto_goTypes = []any{
 	(NodePhase)(0),                      // 0: perkv.cluster.NodePhase
 	(*NodeRecord)(nil),                  // 1: perkv.cluster.NodeRecord
@@ -2826,123 +2902,125 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*PlacementLayer)(nil),              // 8: perkv.cluster.PlacementLayer
 	(*PlacementLayout)(nil),             // 9: perkv.cluster.PlacementLayout
 	(*MetaState)(nil),                   // 10: perkv.cluster.MetaState
-	(*WitnessSets)(nil),                 // 11: perkv.cluster.WitnessSets
-	(*MetaTick)(nil),                    // 12: perkv.cluster.MetaTick
-	(*NodeRegistration)(nil),            // 13: perkv.cluster.NodeRegistration
-	(*DiscardedMetaState)(nil),          // 14: perkv.cluster.DiscardedMetaState
-	(*IncidentReport)(nil),              // 15: perkv.cluster.IncidentReport
-	(*IncidentOutbox)(nil),              // 16: perkv.cluster.IncidentOutbox
-	(*MetaCommand)(nil),                 // 17: perkv.cluster.MetaCommand
-	(*BackupJobs)(nil),                  // 18: perkv.cluster.BackupJobs
-	(*ProbeMemberRequest)(nil),          // 19: perkv.cluster.ProbeMemberRequest
-	(*ProbeMemberResponse)(nil),         // 20: perkv.cluster.ProbeMemberResponse
-	(*JoinClusterResponse)(nil),         // 21: perkv.cluster.JoinClusterResponse
-	(*RecordRecoveryRequest)(nil),       // 22: perkv.cluster.RecordRecoveryRequest
-	nil,                                 // 23: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	(*ClusterSettings)(nil),             // 24: perkv.cluster.ClusterSettings
-	(*UnorderedHoldCall)(nil),           // 25: perkv.cluster.UnorderedHoldCall
-	(*UnorderedHoldHistory)(nil),        // 26: perkv.cluster.UnorderedHoldHistory
-	(*Membership)(nil),                  // 27: perkv.cluster.Membership
-	(*Incident)(nil),                    // 28: perkv.cluster.Incident
-	(*LogPosition)(nil),                 // 29: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),             // 30: perkv.cluster.RangeDescriptor
-	(*Administration)(nil),              // 31: perkv.cluster.Administration
-	(*FenceRecord)(nil),                 // 32: perkv.cluster.FenceRecord
-	(*ClusterVersion)(nil),              // 33: perkv.cluster.ClusterVersion
-	(*RangeRecovery)(nil),               // 34: perkv.cluster.RangeRecovery
-	(*BackupRecord)(nil),                // 35: perkv.cluster.BackupRecord
-	(*RestoreRecord)(nil),               // 36: perkv.cluster.RestoreRecord
-	(*Lineage)(nil),                     // 37: perkv.cluster.Lineage
-	(*NodeVersion)(nil),                 // 38: perkv.cluster.NodeVersion
-	(*Hold)(nil),                        // 39: perkv.cluster.Hold
-	(*AdministrationChange)(nil),        // 40: perkv.cluster.AdministrationChange
-	(*AcknowledgeIncidentsRequest)(nil), // 41: perkv.cluster.AcknowledgeIncidentsRequest
-	(*UpdateFencesRequest)(nil),         // 42: perkv.cluster.UpdateFencesRequest
-	(*ReportBackupRequest)(nil),         // 43: perkv.cluster.ReportBackupRequest
-	(*GetClusterResponse)(nil),          // 44: perkv.cluster.GetClusterResponse
-	(*HealthReport)(nil),                // 45: perkv.cluster.HealthReport
-	(*EntryId)(nil),                     // 46: perkv.cluster.EntryId
-	(*RecoveryBounds)(nil),              // 47: perkv.cluster.RecoveryBounds
+	(*TermLeader)(nil),                  // 11: perkv.cluster.TermLeader
+	(*WitnessSets)(nil),                 // 12: perkv.cluster.WitnessSets
+	(*MetaTick)(nil),                    // 13: perkv.cluster.MetaTick
+	(*NodeRegistration)(nil),            // 14: perkv.cluster.NodeRegistration
+	(*DiscardedMetaState)(nil),          // 15: perkv.cluster.DiscardedMetaState
+	(*IncidentReport)(nil),              // 16: perkv.cluster.IncidentReport
+	(*IncidentOutbox)(nil),              // 17: perkv.cluster.IncidentOutbox
+	(*MetaCommand)(nil),                 // 18: perkv.cluster.MetaCommand
+	(*BackupJobs)(nil),                  // 19: perkv.cluster.BackupJobs
+	(*ProbeMemberRequest)(nil),          // 20: perkv.cluster.ProbeMemberRequest
+	(*ProbeMemberResponse)(nil),         // 21: perkv.cluster.ProbeMemberResponse
+	(*JoinClusterResponse)(nil),         // 22: perkv.cluster.JoinClusterResponse
+	(*RecordRecoveryRequest)(nil),       // 23: perkv.cluster.RecordRecoveryRequest
+	nil,                                 // 24: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	(*ClusterSettings)(nil),             // 25: perkv.cluster.ClusterSettings
+	(*UnorderedHoldCall)(nil),           // 26: perkv.cluster.UnorderedHoldCall
+	(*UnorderedHoldHistory)(nil),        // 27: perkv.cluster.UnorderedHoldHistory
+	(*Membership)(nil),                  // 28: perkv.cluster.Membership
+	(*Incident)(nil),                    // 29: perkv.cluster.Incident
+	(*LogPosition)(nil),                 // 30: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),             // 31: perkv.cluster.RangeDescriptor
+	(*Administration)(nil),              // 32: perkv.cluster.Administration
+	(*FenceRecord)(nil),                 // 33: perkv.cluster.FenceRecord
+	(*ClusterVersion)(nil),              // 34: perkv.cluster.ClusterVersion
+	(*RangeRecovery)(nil),               // 35: perkv.cluster.RangeRecovery
+	(*BackupRecord)(nil),                // 36: perkv.cluster.BackupRecord
+	(*RestoreRecord)(nil),               // 37: perkv.cluster.RestoreRecord
+	(*Lineage)(nil),                     // 38: perkv.cluster.Lineage
+	(*NodeVersion)(nil),                 // 39: perkv.cluster.NodeVersion
+	(*Hold)(nil),                        // 40: perkv.cluster.Hold
+	(*AdministrationChange)(nil),        // 41: perkv.cluster.AdministrationChange
+	(*AcknowledgeIncidentsRequest)(nil), // 42: perkv.cluster.AcknowledgeIncidentsRequest
+	(*UpdateFencesRequest)(nil),         // 43: perkv.cluster.UpdateFencesRequest
+	(*ReportBackupRequest)(nil),         // 44: perkv.cluster.ReportBackupRequest
+	(*GetClusterResponse)(nil),          // 45: perkv.cluster.GetClusterResponse
+	(*HealthReport)(nil),                // 46: perkv.cluster.HealthReport
+	(*EntryId)(nil),                     // 47: perkv.cluster.EntryId
+	(*RecoveryBounds)(nil),              // 48: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
-	24, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
+	25, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
 	1,  // 2: perkv.cluster.Genesis.founders:type_name -> perkv.cluster.NodeRecord
 	3,  // 3: perkv.cluster.HoldChange.hold:type_name -> perkv.cluster.HoldRecord
-	25, // 4: perkv.cluster.HoldChange.unordered_call:type_name -> perkv.cluster.UnorderedHoldCall
-	26, // 5: perkv.cluster.HoldChange.unordered_history:type_name -> perkv.cluster.UnorderedHoldHistory
+	26, // 4: perkv.cluster.HoldChange.unordered_call:type_name -> perkv.cluster.UnorderedHoldCall
+	27, // 5: perkv.cluster.HoldChange.unordered_history:type_name -> perkv.cluster.UnorderedHoldHistory
 	7,  // 6: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
 	8,  // 7: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
-	27, // 8: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
+	28, // 8: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
 	2,  // 9: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
 	1,  // 10: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	28, // 11: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
-	29, // 12: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
+	29, // 11: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
+	30, // 12: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
 	6,  // 13: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
 	5,  // 14: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
 	3,  // 15: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
-	30, // 16: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
+	31, // 16: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
 	9,  // 17: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
-	31, // 18: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
+	32, // 18: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
 	4,  // 19: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
-	32, // 20: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
-	11, // 21: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
+	33, // 20: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	12, // 21: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
 	5,  // 22: perkv.cluster.MetaState.outcome_samples:type_name -> perkv.cluster.TimestampSample
-	33, // 23: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	34, // 24: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
-	18, // 25: perkv.cluster.MetaState.unreported_jobs:type_name -> perkv.cluster.BackupJobs
-	35, // 26: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
-	36, // 27: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
-	37, // 28: perkv.cluster.MetaState.lineage:type_name -> perkv.cluster.Lineage
-	5,  // 29: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	29, // 30: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 31: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 32: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	38, // 33: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 34: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	39, // 35: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
-	33, // 36: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	23, // 37: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	28, // 38: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
-	14, // 39: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
-	15, // 40: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
-	12, // 41: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 42: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 43: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	30, // 44: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 45: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	40, // 46: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
-	1,  // 47: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 48: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	15, // 49: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
-	41, // 50: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
-	42, // 51: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 52: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	33, // 53: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	22, // 54: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
-	43, // 55: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
-	36, // 56: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
-	37, // 57: perkv.cluster.MetaCommand.record_lineage:type_name -> perkv.cluster.Lineage
-	38, // 58: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 59: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 60: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	44, // 61: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 62: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	29, // 63: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	45, // 64: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
-	10, // 65: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	46, // 66: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
-	46, // 67: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	46, // 68: perkv.cluster.ProbeMemberResponse.term_ends:type_name -> perkv.cluster.EntryId
-	38, // 69: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 70: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	28, // 71: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
-	47, // 72: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	34, // 23: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	35, // 24: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
+	19, // 25: perkv.cluster.MetaState.unreported_jobs:type_name -> perkv.cluster.BackupJobs
+	36, // 26: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
+	37, // 27: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
+	38, // 28: perkv.cluster.MetaState.lineage:type_name -> perkv.cluster.Lineage
+	11, // 29: perkv.cluster.MetaState.term_leaders:type_name -> perkv.cluster.TermLeader
+	5,  // 30: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	30, // 31: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 32: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 33: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	39, // 34: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 35: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	40, // 36: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
+	34, // 37: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	24, // 38: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	29, // 39: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
+	15, // 40: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
+	16, // 41: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
+	13, // 42: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	14, // 43: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 44: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	31, // 45: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 46: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	41, // 47: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 48: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 49: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	16, // 50: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
+	42, // 51: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
+	43, // 52: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	12, // 53: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	34, // 54: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	23, // 55: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
+	44, // 56: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
+	37, // 57: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
+	38, // 58: perkv.cluster.MetaCommand.record_lineage:type_name -> perkv.cluster.Lineage
+	39, // 59: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 60: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 61: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	45, // 62: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 63: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	30, // 64: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	46, // 65: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
+	10, // 66: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	47, // 67: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	47, // 68: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	47, // 69: perkv.cluster.ProbeMemberResponse.term_ends:type_name -> perkv.cluster.EntryId
+	39, // 70: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 71: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	29, // 72: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
+	48, // 73: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -2959,7 +3037,7 @@ func file_perkvpb_meta_state_proto_init() {
 	file_perkvpb_meta_holds_proto_init()
 	file_perkvpb_meta_settings_proto_init()
 	file_perkvpb_version_proto_init()
-	file_perkvpb_meta_state_proto_msgTypes[16].OneofWrappers = []any{
+	file_perkvpb_meta_state_proto_msgTypes[17].OneofWrappers = []any{
 		(*MetaCommand_Tick)(nil),
 		(*MetaCommand_RaiseOracleBound)(nil),
 		(*MetaCommand_RaiseNextRangeId)(nil),
@@ -2997,7 +3075,7 @@ func file_perkvpb_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_state_proto_rawDesc), len(file_perkvpb_meta_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

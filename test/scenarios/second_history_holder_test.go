@@ -29,6 +29,12 @@ func forkBesideALaggingMember(s *scenario.Scenario, isTermReused bool) (lagging 
 	time.Sleep(time.Second) // The logs record that it is committed.
 	cutPowerOfNodes(rolledBack...)
 	restoreNewestDisks = copyDisks(rolledBack...)
+	runSecondHistoryOnImages(s, restoreImages)
+	return lagging, restoreNewestDisks
+}
+
+// runSecondHistoryOnImages runs all members without the stores, and calls restoreImages before and after that. No member is running on return.
+func runSecondHistoryOnImages(s *scenario.Scenario, restoreImages func()) {
 	restoreImages()
 	partitionFromStores(s)
 	s.RestartNodes(s.ListMetaMembers()...)
@@ -36,7 +42,6 @@ func forkBesideALaggingMember(s *scenario.Scenario, isTermReused bool) (lagging 
 	cutPowerOfNodes(s.ListMetaMembers()...)
 	restoreImages()
 	s.Network.HealPartitions()
-	return lagging, restoreNewestDisks
 }
 
 // recoverFromNewestDisks runs the remedy: the member of the second history starts on an empty directory.

@@ -68,7 +68,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		Witnesses:      s.Witnesses,
 		ClusterVersion: s.ClusterVersion,
 		RangeRecovery:  s.RangeRecovery, UnreportedJobs: s.UnreportedJobs,
-		Backups: s.Backups, Restore: s.Restore, Lineage: s.Lineage,
+		Backups: s.Backups, Restore: s.Restore, Lineage: s.Lineage, TermLeaders: s.TermLeaders,
 	}}}
 }
 
@@ -157,6 +157,7 @@ func (d Draft) applyTick(tick *pb.MetaTick) {
 	d.DownStores = tick.DownStores
 	d.RetentionFloorExpiryUptimeMs = max(d.RetentionFloorExpiryUptimeMs, tick.RetentionFloorExpiryUptimeMs)
 	d.IsFirstRangeReported = d.IsFirstRangeReported || tick.IsFirstRangeReported
+	d.recordTermLeader(tick.LeaderNonce)
 	d.raisePositions(tick.Positions)
 	d.clearReturnedNodes()
 	d.advanceSafePoints(tick)

@@ -25,7 +25,12 @@
   converted time, so an oracle skips the first counter of its band.
 - **Wrong first version:** every restore took one constant band, and a promotion chose by its epoch. A model-run review restored a restored cluster, whose cursor was then accepted. Both now take the band after that of their base's
   timestamp. A single backup at a converted time shows none, and its manifest cannot gain a field without failing the previous release's checksum. Its copy takes band 3, which only every third generation has.
-- **Two standbys** that are promoted without a fence share an epoch and a band. No fix exists: they share only the backup's storage, which a promotion must not depend on, so they have the same state, and any rule
-  gives both the same value, or different ones only by chance. The epoch decides nothing: clients compare cluster ids, and never change their cluster. Each standby rejects the cursors of the source.
+- **Still open:** two standbys that are promoted without a fence, or two copies that are restored from one backup, share a band, and accept each other's cursors without a cluster id.
+  `TestSuccessorsOfOneBackupRejectEachOthersCursorsWithoutAClusterID` is the expected failure, and also checks that the id rejects them. No rule on the bare cursor can close it:
+  - To accept all of its own cursors and none of a sibling's, each successor must issue timestamps from a set that no sibling uses. A cursor is a timestamp, whose milliseconds follow the clock, so the sets can differ only in the 18 bits of the counter.
+  - Siblings never meet. They share only the backup's storage, which a promotion must not depend on and a restore may only read. So each selects its set from the same state and its own random numbers, and two select the same one with a probability of at least 1 in the number of sets.
+  - That number is small. Sets of 4,096 counters give 64 of them, and cut the oracle to a sixteenth of its capacity. One pair in 64 would still answer wrongly.
+
+  The only rule that is always right rejects every cursor without an id on a successor, which is the first option above. The promotion epoch decides nothing: clients compare cluster ids, and never change their cluster.
 - **Cost:** an optional field in the response with changes, and one in meta's state. An oracle has 65,000 timestamps a millisecond instead of 262,000. The promotion or restore must follow the finalization, and the consumer needs the new Go client.
 - **Test:** `TestPromotedClusterRejectsEveryCursorOfItsFencedSource`, `TestPromotedClusterRejectsEveryCursorOfItsUnfencedSource`, `TestEachSuccessorAcceptsOnlyItsOwnCursors`, `TestAlignedTimestampsAndTheirPredecessorsBelongToOneBand`.

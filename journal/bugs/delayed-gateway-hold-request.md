@@ -18,6 +18,10 @@
   | Digests of the earlier requests | A feed sends ten distinct ones a second. |
   | Deferring a doubtful deletion until the TTL | `DeleteHold` would succeed without its effect. |
 
-- **Cost:** a caller that deletes one name repeatedly must pass `request_ts`. One that keeps moving a hold to the present delays GC by up to twice its TTL. A delayed creation can still bring a deleted hold back until
-  its TTL, which loses nothing. Meta forgets a name after changes of 4,096 others. The fix needs the finalization.
+- **Still open:** a delayed creation brings a deleted hold back until its TTL, which loses nothing (`TestDelayedCreateHoldLeavesADeletedHoldAbsent`, an expected failure). The gateway receives the same three requests from a job that
+  is run again for the same day, and must then hold (`TestRepeatedJobHoldsItsTimestampAgainAfterADeletion`). Only a required field could tell them apart, and wrongly holding costs space, while wrongly not holding fails a report.
+- **No rule spares a caller that reuses a name without `request_ts`.** Its second night is `CreateHold`, `DeleteHold`, `CreateHold`, `DeleteHold`. So is a night in which the first deletion timed out, was repeated, and arrived late. The gateway
+  sees neither the timeout nor a request that is still under way. Only an assumed bound on delays separates the two, and safety may not depend on a clock.
+- **Cost:** a caller that deletes one name repeatedly must pass `request_ts`. One that keeps moving a hold to the present delays GC by up to twice its TTL.
+  Meta forgets a name after changes of 4,096 others. The fix needs the finalization.
 - **Test:** `TestDelayedDeleteHoldKeepsALaterHoldOfThatName`, `TestDelayedCreateHoldNeitherMovesNorShortensALaterHold`, `TestDelayedWatchPageShortensNoLaterHold`, `TestRepeatedHoldOfThePresentKeepsEachTimeForItsTTLAndAdvances`.

@@ -11,6 +11,7 @@
   | Option | Why not |
   | --- | --- |
   | Always require the index | It also breaks the callers that write each key once. |
+  | Reject only requests that overlap in the gateway | A caller that does not await its calls can send B and then A, and the gateway can finish A before B arrives. |
   | Accept a repeated key after a read | A request that is delayed past the read still commits. |
   | Compare only the requests without an index | Two of them can change places around one that has an index. |
 

@@ -19,6 +19,9 @@ func (f *Feed) startCursorReports(ctx context.Context) (stopReports func()) {
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
 		for retry.Sleep(ctx, cursorReportInterval) == nil {
+			if !f.config.Monitor.hasConsumer() {
+				continue
+			}
 			request := &pb.ReadChangesRequest{
 				AfterTs: f.cursorTS.Load(), ConsumerId: f.consumerID, ConsumerName: f.config.ConsumerName, IsCursorReport: true,
 			}

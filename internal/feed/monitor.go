@@ -37,6 +37,7 @@ type Monitor struct {
 	failure     error
 	failureTime time.Time
 	lockWaits   map[string]lockWait // By the start key of the unread span.
+	idleTime    time.Time           // The time of BeginIdlePeriod, or zero.
 }
 
 // lockWait is a lock that has blocked every request for a span since startTime.
@@ -132,6 +133,25 @@ func (m *Monitor) setMetaCallTime(callTime time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.metaCallTime = callTime
+}
+
+// BeginIdlePeriod records that the feed has no consumer until EndIdlePeriod, and may never have one again.
+func (m *Monitor) BeginIdlePeriod() { m.setIdleTime(time.Now()) }
+
+// EndIdlePeriod follows BeginIdlePeriod.
+func (m *Monitor) EndIdlePeriod() { m.setIdleTime(time.Time{}) }
+
+func (m *Monitor) setIdleTime(idleTime time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.idleTime = idleTime
+}
+
+// hasConsumer reports whether the feed has had a consumer since the previous cursor report was due.
+func (m *Monitor) hasConsumer() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.idleTime.IsZero() || time.Since(m.idleTime) < cursorReportInterval
 }
 
 // recordSpanResult records that a span has failed with err, or has been read if err is nil.

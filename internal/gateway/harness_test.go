@@ -92,7 +92,11 @@ func runGateway(t *testing.T, config gateway.Config, test func(*testing.T, *harn
 
 // runWithConfig calls newConfig in virtual time.
 func runWithConfig(t *testing.T, newConfig func() gateway.Config, test func(*testing.T, *harness)) {
-	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+	runWithCluster(t, testcluster.Config{}, newConfig, test)
+}
+
+func runWithCluster(t *testing.T, clusterConfig testcluster.Config, newConfig func() gateway.Config, test func(*testing.T, *harness)) {
+	testcluster.RunSimulated(t, clusterConfig, func(t *testing.T, cluster *testcluster.Cluster) {
 		config := newConfig()
 		ctx, cancel := context.WithCancel(t.Context())
 		listener := pipeListener{make(chan net.Conn), ctx, &atomic.Int64{}}

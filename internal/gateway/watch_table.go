@@ -35,6 +35,7 @@ func (t *feedTable) takeFeed(database *client.Client, position feedPosition) (*c
 	if index := slices.IndexFunc(t.parked, func(feed *changeFeed) bool { return feed.seekPosition(position) }); index >= 0 {
 		feed := t.parked[index]
 		t.unparkFeed(feed)
+		feed.monitor.EndIdlePeriod()
 		return feed, nil
 	}
 	if len(t.open) == maxFeedCount && len(t.parked) > 0 {
@@ -62,6 +63,7 @@ func (t *feedTable) parkFeed(feed *changeFeed, idleTimeout time.Duration) {
 	if t.isClosed {
 		return
 	}
+	feed.monitor.BeginIdlePeriod() // Another gateway may serve the next call.
 	var timer *time.Timer
 	timer = time.AfterFunc(idleTimeout, func() {
 		t.mutex.Lock()

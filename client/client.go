@@ -77,6 +77,7 @@ type Client struct {
 	connection     *connection.Connection
 	ownsConnection bool
 	holder         *snapshotHolder
+	readOnlyHolder readOnlyHolder
 	batchSender    *batch.Sender
 	limiter        *admission.Limiter
 	priority       priorityDefault
@@ -107,7 +108,7 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 		opened.Meta.SetName(config.Name)
 		opened.Pool.Events.SetConfig(event.Config{Logger: config.Logger, Threshold: config.SlowCallThreshold})
 	}
-	holder, batchSender := newSnapshotHolder(opened.Meta, config.Name), batch.NewSender(ctx, opened)
+	holder, batchSender := newSnapshotHolder(opened.Meta, config.Name, false), batch.NewSender(ctx, opened)
 	batchSender.HoldBatchID = holder.holdTimestamp
 	return &Client{
 		connection: opened, ownsConnection: isOwned, holder: holder, batchSender: batchSender, limiter: opened.Router.Limiter,
@@ -122,6 +123,7 @@ func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
 		c.isClosed.Store(true)
 		c.holder.stopUpdates()
+		c.readOnlyHolder.stopUpdates()
 		if c.ownsConnection {
 			c.connection.Close()
 		}

@@ -176,10 +176,12 @@ func (s *holderShard) visitRecentEntries(visit func(*holdEntry)) {
 // snapshotHolder holds back GC for the open snapshots and transactions of a client, through one hold. Opening and
 // closing touch one shard, read no clock and send nothing: only an entry that outlives an interval causes a request.
 type snapshotHolder struct {
-	meta   *metaclient.Client
-	id     holdID
-	shards [syncutil.ShardCount]holderShard
-	tokens tokenHolds
+	meta *metaclient.Client
+	id   holdID
+	// isReadOnly makes meta apply the floors of the readonly role, whatever the role of the client.
+	isReadOnly bool
+	shards     [syncutil.ShardCount]holderShard
+	tokens     tokenHolds
 
 	// updateSlot serializes the requests about the hold, and guards the fields below it.
 	updateSlot chan struct{}
@@ -192,14 +194,14 @@ type snapshotHolder struct {
 	goroutine sync.WaitGroup
 }
 
-func newSnapshotHolder(meta *metaclient.Client, clientName string) *snapshotHolder {
+func newSnapshotHolder(meta *metaclient.Client, clientName string, isReadOnly bool) *snapshotHolder {
 	ownerSecret := cryptorand.Text()
 	name := transport.GetClientHoldName(ownerSecret)
 	if clientName != "" && version.DecodePair(meta.GetCluster().ClusterVersion).Active.Includes(version.NamedClientHold) {
 		name += transport.ClientNameSeparator + clientName
 	}
 	h := &snapshotHolder{
-		meta: meta, id: holdID{name, ownerSecret},
+		meta: meta, id: holdID{name, ownerSecret}, isReadOnly: isReadOnly,
 		updateSlot: make(chan struct{}, 1),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -340,7 +342,8 @@ func (h *snapshotHolder) updateHold(ctx context.Context, added *holdEntry) error
 		}
 		ttl, sendTime := max(holdTTLFactor*h.getInterval(), minimumHoldTTL), time.Now()
 		h.mayExist, h.validUntil = true, time.Time{}
-		floorTS, err := setHold(ctx, h.meta, &pb.Hold{Name: h.id.name, OwnerSecret: h.id.ownerSecret, Timestamp: oldestTS}, ttl)
+		hold := &pb.Hold{Name: h.id.name, OwnerSecret: h.id.ownerSecret, Timestamp: oldestTS, IsCallerReadOnly: h.isReadOnly}
+		floorTS, err := setHold(ctx, h.meta, hold, ttl)
 		if err == nil && added == nil && oldestTS < floorTS { // The hold moves to the next entry, or is deleted.
 			h.visitEntries(func(entry *holdEntry) { entry.isEnded = entry.isEnded || oldestTS <= entry.ts && entry.ts < floorTS })
 			continue

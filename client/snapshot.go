@@ -51,7 +51,7 @@ func (c *Client) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	snapshot := &Snapshot{client: c, priority: priority}
-	c.holder.addEntry(&snapshot.hold, ts)
+	c.selectHolder(ctx).addEntry(&snapshot.hold, ts)
 	return snapshot, nil
 }
 
@@ -78,7 +78,7 @@ func (c *Client) OpenSnapshotAt(ctx context.Context, ts Timestamp) (*Snapshot, e
 		return nil, convertError(err)
 	}
 	snapshot := &Snapshot{client: c, priority: c.getSnapshotPriority(ctx)}
-	if err := c.holder.addPastEntry(ctx, &snapshot.hold, kv.Timestamp(ts)); err != nil {
+	if err := c.selectHolder(ctx).addPastEntry(ctx, &snapshot.hold, kv.Timestamp(ts)); err != nil {
 		return nil, convertError(err)
 	}
 	return snapshot, nil

@@ -9,8 +9,8 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/security"
-	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -39,6 +39,9 @@ func (s *service) useReader(ctx context.Context, source readSource, read func(cl
 	database, err := s.getClient(ctx)
 	if err != nil {
 		return err
+	}
+	if s.config.TLS != nil && ctx.Value(requestChargeKey{}).(*requestCharge).callerRole == security.RoleReadOnly {
+		ctx = metaclient.WithReadOnlyCaller(ctx)
 	}
 	var snapshot *client.Snapshot
 	if source.readTS != nil {
@@ -159,10 +162,6 @@ func (s *service) streamPages(
 	ctx, _ = s.startReads(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// The gateway's own role holds back GC for the scan, so meta cannot bound that hold by the caller's role.
-	if s.config.TLS != nil && ctx.Value(requestChargeKey{}).(*requestCharge).callerRole == security.RoleReadOnly {
-		defer time.AfterFunc(transport.MaxReadOnlyGCDelay, cancel).Stop()
-	}
 	readTimer := time.AfterFunc(s.config.RequestTimeout, cancel)
 	defer readTimer.Stop()
 	var sendErr error

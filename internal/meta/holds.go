@@ -25,7 +25,7 @@ func (l *leader) setHold(ctx context.Context, request *pb.Hold, response *pb.Set
 		IsFeedCursor:   request.IsFeedCursor && !request.IsCallerReadOnly && current.IsActive(version.FeedCursorHolds),
 	}}
 	if request.IsCallerReadOnly && current.IsActive(version.HoldFloor) {
-		change.FloorTs = getReadOnlyHoldFloor(current)
+		change.FloorTs = max(getReadOnlyHoldFloor(current), current.GetInheritedHoldFloor(request.Name))
 	}
 	err := l.changeHold(ctx, change, request.UnorderedCall)
 	response.FloorTs = l.getState().GetHoldFloor(request.Name)

@@ -24,6 +24,21 @@ func (s State) GetHoldFloor(name string) kv.Timestamp {
 	return 0
 }
 
+// GetInheritedHoldFloor returns the floor that keeps a readonly caller from continuing a released hold under name. It is the highest floor
+// of any name, but spares the GC retention and what name already holds. A name that records it passes it on after the release is forgotten.
+func (s State) GetInheritedHoldFloor(name string) (floorTS kv.Timestamp) {
+	if len(s.Samples) == 0 {
+		return 0
+	}
+	for _, change := range s.HoldChanges {
+		floorTS = max(floorTS, change.FloorTs)
+	}
+	if index, isHeld := s.findHold(name); isHeld {
+		floorTS = min(floorTS, s.Holds[index].Timestamp)
+	}
+	return min(floorTS, s.Samples[0].Timestamp)
+}
+
 // IsGrownBy reports whether change would add a hold, or the record of a name, and remove neither.
 func (s State) IsGrownBy(change *pb.HoldChange) bool {
 	_, hasHold := s.findHold(change.Name)

@@ -18,7 +18,7 @@ const (
 	// FormatVersion is that of a continuous backup. Its bases, and a single backup, have baseFormatVersion.
 	FormatVersion     = 2
 	descriptorName    = "backup.json"
-	maxDescriptorSize = 64 << 10 // The end record has up to maxLastWriteCount keys.
+	maxDescriptorSize = 64 << 10 // It leaves the end record room for maxRecordedWriteSize.
 	baseDirectory     = "base/"
 )
 

@@ -111,7 +111,7 @@ func (u *uploader) extendLog(ctx context.Context, untilTS kv.Timestamp) error {
 				return err
 			}
 			// The guard has just confirmed the location.
-			err := u.guard.Store.PutObject(ctx, endRecordName, encodeJSON(endRecord{u.descriptor, entry.untilTS, u.getHistory(), writes}))
+			err := u.guard.Store.PutObject(ctx, endRecordName, encodeJSON(endRecord{u.descriptor, entry.untilTS, u.getHistory(), writes.trimForRecord()}))
 			if err == nil {
 				u.updateState(func() { u.cursorTS, u.lastWrites = entry.untilTS, writes })
 			}
@@ -129,13 +129,13 @@ type logBatch struct {
 // openFeed returns a feed for segment, whose consumer keeps delivered up to date. A recovery either fails the check of
 // segment.storedTS, or ends that feed.
 func (u *uploader) openFeed(ctx context.Context, segment logSegment, delivered *logBatch) (*feed.Feed, error) {
-	confirmRead := func(ctx context.Context) error {
+	confirmRead := func(ctx context.Context, newLeaderSpans feed.KeySpans) error {
 		if err := u.checkSameHistory(ctx, segment.afterTS); err != nil {
 			return err
 		}
-		return u.checkLastWrites(ctx, delivered.lastWrites, delivered.ResolvedTS)
+		return u.checkLastWrites(ctx, delivered.lastWrites.selectWrites(newLeaderSpans), delivered.ResolvedTS)
 	}
-	if err := confirmRead(ctx); err != nil {
+	if err := confirmRead(ctx, nil); err != nil {
 		return nil, err
 	}
 	changeFeed, err := feed.NewFeed(u.session.Router, u.session.Meta, feed.Config{ConsumerName: "backup", ConfirmRead: confirmRead})
@@ -166,7 +166,7 @@ func (u *uploader) copyChanges(ctx context.Context, segment logSegment) error {
 	go func() {
 		defer close(batches)
 		feedErrs <- changeFeed.Watch(feedContext, segment.afterTS, segment.untilTS, func(batch feed.Batch) error {
-			delivered.ResolvedTS, delivered.lastWrites = batch.ResolvedTS, delivered.lastWrites.addChanges(batch.Changes)
+			delivered.ResolvedTS, delivered.lastWrites = batch.ResolvedTS, delivered.lastWrites.addChanges(batch.Changes, u.findRangeID)
 			batches <- logBatch{batch, delivered.lastWrites}
 			return nil
 		})

@@ -20,7 +20,7 @@ type endRecord struct {
 	descriptor
 	EndTS kv.Timestamp `json:"end_ts,string"`
 	history
-	LastWrites lastWrites `json:"last_writes,omitempty"` // At EndTS.
+	LastWrites lastWrites `json:"recent_writes,omitempty"` // At EndTS.
 }
 
 // readEndRecord returns a zero record if the backup has none, and after a failure.

@@ -55,8 +55,9 @@ type Config struct {
 	// EndsAtFence makes Watch fail once it has delivered the commits of a cluster that a promotion has fenced. It then resolves no
 	// timestamp after the last of them, other than untilTS. The successor's safe point is above every such cursor.
 	EndsAtFence bool
-	// ConfirmRead, which may be nil, runs between the read of an interval that has changes and their delivery. Its failure ends Watch.
-	ConfirmRead func(context.Context) error
+	// ConfirmRead, which may be nil, runs between the read of an interval and its delivery, if it has changes or newLeaderSpans is not empty.
+	// Its failure ends Watch. Only the ranges of those spans may have lost a commit that the feed read before the previous call.
+	ConfirmRead func(ctx context.Context, newLeaderSpans KeySpans) error
 
 	// Watch sorts up to MemoryLimit bytes in memory, and up to SpillLimit bytes in a temporary file. Beyond both it reads a
 	// shorter interval. 0 selects a default, and a negative SpillLimit disables the file.
@@ -72,7 +73,8 @@ type Feed struct {
 	rangeCount int // In the span, as of the last read.
 	// The first read sets these. The stores compare them with the recoveries of their ranges.
 	firstAfterTS, startTS kv.Timestamp
-	isFenced              atomic.Bool // A store or meta has reported the fence of a promotion.
+	isFenced              atomic.Bool       // A store or meta has reported the fence of a promotion.
+	leaderships           leadershipTracker // Only for ConfirmRead.
 
 	cursorTS atomic.Uint64                   // The ResolvedTS of the last batch that the consumer of Watch has finished.
 	stores   atomic.Pointer[[]routing.Store] // The presumed leaders of the span, as of the last read.
@@ -172,8 +174,8 @@ func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestam
 	if err := f.ReadInterval(ctx, afterTS, untilTS, sorter.addBlock); err != nil {
 		return sorter.totalSize, err
 	}
-	if f.config.ConfirmRead != nil && sorter.totalSize > 0 {
-		if err := f.config.ConfirmRead(ctx); err != nil {
+	if spans := f.leaderships.takeNewLeaderSpans(); f.config.ConfirmRead != nil && (sorter.totalSize > 0 || len(spans) > 0) {
+		if err := f.config.ConfirmRead(ctx, spans); err != nil {
 			return sorter.totalSize, err
 		}
 	}

@@ -153,6 +153,7 @@ func (r *intervalRead) addPage(store routing.Store, spans []routedSpan, response
 	if response.IsFenced {
 		r.feed.isFenced.Store(true)
 	}
+	r.feed.leaderships.recordPage(spans, response.LeadershipIds)
 	remainders := response.Remainders
 	for index, covered := range spans[:response.SpanCount] {
 		var remainder *pb.ChangeSpanRemainder
@@ -187,7 +188,7 @@ func (r *intervalRead) newRequest(spans []routedSpan) *pb.ReadChangesRequest {
 	request := &pb.ReadChangesRequest{
 		AfterTs: r.afterTS, UntilTs: r.untilTS, IncludesPreviousValue: r.feed.config.IncludesPreviousValue,
 		ConsumerId: r.feed.consumerID, ConsumerName: r.feed.config.ConsumerName, Spans: make([]*pb.ChangeSpan, 0, len(spans)),
-		FirstAfterTs: r.feed.firstAfterTS, FeedStartTs: r.feed.startTS,
+		FirstAfterTs: r.feed.firstAfterTS, FeedStartTs: r.feed.startTS, IncludesLeadershipIds: r.feed.config.ConfirmRead != nil,
 	}
 	for keySize := 0; len(request.Spans) < len(spans) && keySize < maxRequestKeySize; {
 		span := spans[len(request.Spans)].span

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"time"
 
@@ -28,12 +29,12 @@ const (
 
 // startFeed begins to serve change feeds.
 func (s *store) startFeed() {
-	metrics := newFeedMetrics(s.metrics, s.engine)
+	metrics, processID := newFeedMetrics(s.metrics, s.engine), rand.Uint64()
 	transport.Handle(s.listener, transport.MethodReadChanges, transport.Handler[pb.ReadChangesRequest, pb.ReadChangesResponse]{
 		ServeWithMemory: func(
 			ctx context.Context, request *pb.ReadChangesRequest, response *pb.ReadChangesResponse, memory *transport.ReplyMemory,
 		) error {
-			read := changeRead{store: s, metrics: metrics, request: request, response: response, memory: memory}
+			read := changeRead{store: s, metrics: metrics, request: request, response: response, memory: memory, processID: processID}
 			return read.serveRequest(ctx)
 		},
 	})
@@ -51,6 +52,8 @@ type changeRead struct {
 	response *pb.ReadChangesResponse
 	memory   *transport.ReplyMemory
 	spans    []changeSpanState // One for each of request.Spans.
+	// processID is random, because old disks can repeat a term.
+	processID uint64
 }
 
 // changeSpanState is the result of resolving a span. If err is nil, view has every version at or below until_ts.
@@ -228,6 +231,9 @@ func (c *changeRead) readSpans(page *mvcc.ChangePage) error {
 			}
 		}
 		c.response.SpanCount++
+		if c.request.IncludesLeadershipIds {
+			c.response.LeadershipIds = append(c.response.LeadershipIds, c.getLeadershipID(state))
+		}
 		if state.err == nil && unread == nil {
 			continue
 		}
@@ -245,6 +251,14 @@ func (c *changeRead) readSpans(page *mvcc.ChangePage) error {
 		}
 	}
 	return nil
+}
+
+// getLeadershipID returns the element of ReadChangesResponse.leadership_ids for a span.
+func (c *changeRead) getLeadershipID(state *changeSpanState) uint64 {
+	if state.err != nil {
+		return 0
+	}
+	return c.processID + state.view.leadership.Term
 }
 
 // holdsSpan reports whether the replica of v has held the data of span without interruption since v. Unlike isCurrent, it

@@ -36,10 +36,11 @@ type ReadChangesRequest struct {
 	ConsumerName   string `protobuf:"bytes,6,opt,name=consumer_name,json=consumerName,proto3" json:"consumer_name,omitempty"`
 	IsCursorReport bool   `protobuf:"varint,280,opt,name=is_cursor_report,json=isCursorReport,proto3" json:"is_cursor_report,omitempty"` // The request has no spans, and only keeps after_ts in the metrics.
 	// The cursor from which the consumer has started, and a timestamp that was issued before its first request.
-	FirstAfterTs  uint64 `protobuf:"varint,250,opt,name=first_after_ts,json=firstAfterTs,proto3" json:"first_after_ts,omitempty"`
-	FeedStartTs   uint64 `protobuf:"varint,251,opt,name=feed_start_ts,json=feedStartTs,proto3" json:"feed_start_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstAfterTs          uint64 `protobuf:"varint,250,opt,name=first_after_ts,json=firstAfterTs,proto3" json:"first_after_ts,omitempty"`
+	FeedStartTs           uint64 `protobuf:"varint,251,opt,name=feed_start_ts,json=feedStartTs,proto3" json:"feed_start_ts,omitempty"`
+	IncludesLeadershipIds bool   `protobuf:"varint,316,opt,name=includes_leadership_ids,json=includesLeadershipIds,proto3" json:"includes_leadership_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
@@ -135,6 +136,13 @@ func (x *ReadChangesRequest) GetFeedStartTs() uint64 {
 	return 0
 }
 
+func (x *ReadChangesRequest) GetIncludesLeadershipIds() bool {
+	if x != nil {
+		return x.IncludesLeadershipIds
+	}
+	return false
+}
+
 // ChangeSpan is the unread part of a span within one range. Versions are read by ascending key, then by descending
 // commit timestamp.
 type ChangeSpan struct {
@@ -202,9 +210,12 @@ type ReadChangesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []byte                 `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"` // A change block of package kv.
 	// The page covers this many of the request's first spans, except for what is listed in remainders.
-	SpanCount     uint32                 `protobuf:"varint,2,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
-	Remainders    []*ChangeSpanRemainder `protobuf:"bytes,3,rep,name=remainders,proto3" json:"remainders,omitempty"`              // By ascending span_index.
-	IsFenced      bool                   `protobuf:"varint,4,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"` // A promotion has fenced the range of a span.
+	SpanCount  uint32                 `protobuf:"varint,2,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
+	Remainders []*ChangeSpanRemainder `protobuf:"bytes,3,rep,name=remainders,proto3" json:"remainders,omitempty"`              // By ascending span_index.
+	IsFenced   bool                   `protobuf:"varint,4,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"` // A promotion has fenced the range of a span.
+	// With includes_leadership_ids, one for each covered span, which is 0 unless the span was read. It identifies the store's process and
+	// the range's term, so the range has lost no commit between two responses that have the same one.
+	LeadershipIds []uint64 `protobuf:"fixed64,316,rep,packed,name=leadership_ids,json=leadershipIds,proto3" json:"leadership_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +276,13 @@ func (x *ReadChangesResponse) GetIsFenced() bool {
 		return x.IsFenced
 	}
 	return false
+}
+
+func (x *ReadChangesResponse) GetLeadershipIds() []uint64 {
+	if x != nil {
+		return x.LeadershipIds
+	}
+	return nil
 }
 
 // ChangeSpanRemainder is the part of a requested span that must be requested again.
@@ -400,7 +418,7 @@ var File_perkvpb_store_feed_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/store_feed.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xf0\x02\n" +
+	"\x18perkvpb/store_feed.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xa9\x03\n" +
 	"\x12ReadChangesRequest\x12\x19\n" +
 	"\bafter_ts\x18\x01 \x01(\x04R\aafterTs\x12\x19\n" +
 	"\buntil_ts\x18\x02 \x01(\x04R\auntilTs\x12/\n" +
@@ -411,12 +429,13 @@ const file_perkvpb_store_feed_proto_rawDesc = "" +
 	"\rconsumer_name\x18\x06 \x01(\tR\fconsumerName\x12)\n" +
 	"\x10is_cursor_report\x18\x98\x02 \x01(\bR\x0eisCursorReport\x12%\n" +
 	"\x0efirst_after_ts\x18\xfa\x01 \x01(\x04R\ffirstAfterTs\x12#\n" +
-	"\rfeed_start_ts\x18\xfb\x01 \x01(\x04R\vfeedStartTs\"_\n" +
+	"\rfeed_start_ts\x18\xfb\x01 \x01(\x04R\vfeedStartTs\x127\n" +
+	"\x17includes_leadership_ids\x18\xbc\x02 \x01(\bR\x15includesLeadershipIds\"_\n" +
 	"\n" +
 	"ChangeSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1b\n" +
-	"\tresume_ts\x18\x03 \x01(\x04R\bresumeTs\"\xaf\x01\n" +
+	"\tresume_ts\x18\x03 \x01(\x04R\bresumeTs\"\xd7\x01\n" +
 	"\x13ReadChangesResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
@@ -424,7 +443,8 @@ const file_perkvpb_store_feed_proto_rawDesc = "" +
 	"\n" +
 	"remainders\x18\x03 \x03(\v2\".perkv.cluster.ChangeSpanRemainderR\n" +
 	"remainders\x12\x1b\n" +
-	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\"\xd2\x01\n" +
+	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\x12&\n" +
+	"\x0eleadership_ids\x18\xbc\x02 \x03(\x06R\rleadershipIds\"\xd2\x01\n" +
 	"\x13ChangeSpanRemainder\x12\x1d\n" +
 	"\n" +
 	"span_index\x18\x01 \x01(\rR\tspanIndex\x12-\n" +

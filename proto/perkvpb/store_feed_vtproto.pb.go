@@ -5,6 +5,7 @@
 package perkvpb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -33,6 +34,7 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 	r.IsCursorReport = m.IsCursorReport
 	r.FirstAfterTs = m.FirstAfterTs
 	r.FeedStartTs = m.FeedStartTs
+	r.IncludesLeadershipIds = m.IncludesLeadershipIds
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*ChangeSpan, len(rhs))
 		for k, v := range rhs {
@@ -96,6 +98,11 @@ func (m *ReadChangesResponse) CloneVT() *ReadChangesResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Remainders = tmpContainer
+	}
+	if rhs := m.LeadershipIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LeadershipIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -202,6 +209,9 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 	if this.IsCursorReport != that.IsCursorReport {
 		return false
 	}
+	if this.IncludesLeadershipIds != that.IncludesLeadershipIds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -268,6 +278,15 @@ func (this *ReadChangesResponse) EqualVT(that *ReadChangesResponse) bool {
 	}
 	if this.IsFenced != that.IsFenced {
 		return false
+	}
+	if len(this.LeadershipIds) != len(that.LeadershipIds) {
+		return false
+	}
+	for i, vx := range this.LeadershipIds {
+		vy := that.LeadershipIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -361,6 +380,18 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesLeadershipIds {
+		i--
+		if m.IncludesLeadershipIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsCursorReport {
 		i--
@@ -516,6 +547,17 @@ func (m *ReadChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LeadershipIds) > 0 {
+		for iNdEx := len(m.LeadershipIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeadershipIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeadershipIds)*8))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.IsFenced {
 		i--
@@ -713,6 +755,9 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 	if m.IsCursorReport {
 		n += 3
 	}
+	if m.IncludesLeadershipIds {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -759,6 +804,9 @@ func (m *ReadChangesResponse) SizeVT() (n int) {
 	}
 	if m.IsFenced {
 		n += 2
+	}
+	if len(m.LeadershipIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LeadershipIds)*8)) + len(m.LeadershipIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1040,6 +1088,26 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCursorReport = bool(v != 0)
+		case 316:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesLeadershipIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesLeadershipIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1336,6 +1404,58 @@ func (m *ReadChangesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 316:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LeadershipIds = append(m.LeadershipIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LeadershipIds) == 0 {
+					m.LeadershipIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LeadershipIds = append(m.LeadershipIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadershipIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1908,6 +2028,26 @@ func (m *ReadChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCursorReport = bool(v != 0)
+		case 316:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesLeadershipIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesLeadershipIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2195,6 +2335,58 @@ func (m *ReadChangesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 316:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LeadershipIds = append(m.LeadershipIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LeadershipIds) == 0 {
+					m.LeadershipIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LeadershipIds = append(m.LeadershipIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadershipIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

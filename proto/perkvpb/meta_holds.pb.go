@@ -34,7 +34,7 @@ type Hold struct {
 	RequestTs        uint64             `protobuf:"varint,4,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
 	OwnerSecret      string             `protobuf:"bytes,5,opt,name=owner_secret,json=ownerSecret,proto3" json:"owner_secret,omitempty"`                       // The text from which the name of a client's own hold is derived.
 	IsFeedCursor     bool               `protobuf:"varint,280,opt,name=is_feed_cursor,json=isFeedCursor,proto3" json:"is_feed_cursor,omitempty"`               // The timestamp is the cursor of a change feed without an end, so its age is that consumer's lag.
-	IsCallerReadOnly bool               `protobuf:"varint,281,opt,name=is_caller_read_only,json=isCallerReadOnly,proto3" json:"is_caller_read_only,omitempty"` // The first server that receives the request sets it, from the caller's certificate.
+	IsCallerReadOnly bool               `protobuf:"varint,281,opt,name=is_caller_read_only,json=isCallerReadOnly,proto3" json:"is_caller_read_only,omitempty"` // The gateway, or the first server that receives the request, sets it from the caller's certificate.
 	UnorderedCall    *UnorderedHoldCall `protobuf:"bytes,315,opt,name=unordered_call,json=unorderedCall,proto3" json:"unordered_call,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -55,7 +55,7 @@ type PromotionOptions struct {
 // The fence of the source and the rise of the promotion epoch cannot be undone, so checkStandby precedes both.
 func PromoteStandby(ctx context.Context, session *admin.Session, options PromotionOptions) (promotion Promotion, err error) {
 	options.startJob()
-	current, err := options.loadMarker(ctx, session)
+	current, err := options.loadStandbyMarker(ctx, session)
 	if err != nil {
 		return promotion, err
 	}

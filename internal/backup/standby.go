@@ -28,7 +28,7 @@ const (
 // each new log object. It outlasts every failure from then on, and ends with ctx, with a promotion, or when another process takes over.
 func FollowBackup(ctx context.Context, session *admin.Session, options Options) (isPromoted bool, err error) {
 	options.startJob()
-	current, err := options.loadMarker(ctx, session)
+	current, err := options.loadStandbyMarker(ctx, session)
 	if err == nil && current == nil {
 		err = options.waitForBase(ctx)
 	}
@@ -68,7 +68,7 @@ func (o *Options) waitForBase(ctx context.Context) error {
 
 // findPromotion returns errTakenOver if another applier, and not a promotion, has replaced this run.
 func (j *restoreJob) findPromotion(ctx context.Context) (isPromoted bool, err error) {
-	current, err := j.loadMarker(ctx, j.session)
+	current, err := j.loadStandbyMarker(ctx, j.session)
 	if err == nil && current != nil && current.stage != stageFinishing {
 		err = errTakenOver
 	}
@@ -108,6 +108,11 @@ func (j *restoreJob) followLog(ctx context.Context) error {
 		}
 		if err == nil {
 			err = j.applyNewObjects(ctx)
+		}
+		if errors.Is(err, errTakenOver) {
+			if _, lossErr := j.loadStandbyMarker(ctx, j.session); errors.Is(lossErr, errLostRows) {
+				err = lossErr
+			}
 		}
 		switch {
 		case ctx.Err() != nil:

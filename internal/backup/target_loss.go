@@ -37,3 +37,24 @@ func (o *Options) checkNoLoss(ctx context.Context, session *admin.Session, resto
 	}
 	return err
 }
+
+// loadStandbyMarker is loadMarker for a caller that takes an absent marker for a finished restore or promotion. Meta records that end
+// before the marker is deleted, so without that record, a loss of rows may have taken the marker.
+func (o *Options) loadStandbyMarker(ctx context.Context, session *admin.Session) (*marker, error) {
+	current, err := o.loadMarker(ctx, session)
+	if err != nil || current != nil {
+		return current, err
+	}
+	status, err := o.fetchStatus(ctx, session)
+	if err != nil {
+		return nil, err
+	}
+	state := status.Restore.GetState()
+	if state.GetPhase() != pb.RestorePhase_RESTORE_PHASE_LOADING && state.GetPhase() != pb.RestorePhase_RESTORE_PHASE_STANDBY {
+		return nil, nil
+	}
+	if err = o.checkNoLoss(ctx, session, state.RestoreTs); errors.Is(err, errLostRows) {
+		err = fmt.Errorf("%w, and the marker of its restore is gone: restore into a new cluster", err)
+	}
+	return nil, err
+}

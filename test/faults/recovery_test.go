@@ -16,8 +16,12 @@ import (
 var hasRecoveries = flag.Bool("audit-recoveries", false,
 	"run perkv recover for each role before the audit's last round, and a promotion that fences the cluster after it")
 
-// recoveryLoadTime exceeds the 1 s by which complete_ts precedes the last commit of a range.
-const recoveryLoadTime = 3 * time.Second
+const (
+	// recoveryLoadTime exceeds the 1 s by which complete_ts precedes the last commit of a range.
+	recoveryLoadTime = 3 * time.Second
+	// idleMarkDelay exceeds the 150 s within which every range has a commit or an idle mark.
+	idleMarkDelay = 160 * time.Second
+)
 
 func (i *injector) drawNodes(role string, count int) []*node {
 	nodes := slices.Clone(i.listNodes(role))
@@ -32,8 +36,19 @@ func (i *injector) destroyNodes(nodes []*node) {
 	}
 }
 
+func (i *injector) setGCRetention(retention time.Duration) {
+	i.waitUntil("the GC retention is set", func(ctx context.Context) error {
+		_, err := i.runCommand(ctx, "settings", "set", "gc-retention", retention.String())
+		return err
+	})
+}
+
 // auditRangeRecovery destroys as many stores as a range needs for its majority. The others lag, so that acknowledged commits are lost.
 func (i *injector) auditRangeRecovery(run *audit.Audit) {
+	// With the audit's short retention, the safe point passes an idle range, and the report would put every key in doubt.
+	previousRetention := time.Duration(i.waitUntilHealthy().Settings.GCRetentionMS) * time.Millisecond
+	i.setGCRetention(time.Hour)
+	time.Sleep(idleMarkDelay)
 	status := i.waitUntilHealthy()
 	lost := i.drawNodes(roleStore, int(status.Settings.ReplicaCount)/2+1)
 	var lostIDs []string
@@ -61,6 +76,7 @@ func (i *injector) auditRangeRecovery(run *audit.Audit) {
 		return report
 	}))
 	i.acknowledgeRecovery("ranges_recovered")
+	i.setGCRetention(previousRetention)
 }
 
 // auditMetaRecovery destroys a majority of the meta members, or all of them.

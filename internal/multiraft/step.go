@@ -73,7 +73,7 @@ func (g *Group) handleMessage(m *message) {
 		}
 		m.kind, needsReply = raftpb.MsgApp, false
 	case raftpb.MsgApp:
-		if g.mayHaveForgottenVoters() || !g.admitEntries(m) {
+		if g.mayHaveForgottenVoters() || g.lacksDataForEntries(m) || !g.admitEntries(m) {
 			return
 		}
 		g.receivedIndex = m.index + uint64(len(m.entries))

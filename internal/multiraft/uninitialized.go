@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -67,4 +69,18 @@ func (h *Host) RemoveIfExcluded(groupID uint64, membership *pb.Membership) {
 // whose membership lets isSuspended decide.
 func (g *Group) mayHaveForgottenVoters() bool {
 	return g.stateMachine == nil && g.recovered.lastIndex > 0 && g.host.peerCheck.state.Load().hasUnansweredPeer
+}
+
+// lacksDataForEntries reports whether the replica has a log but no state machine, and the append m has an uncommitted split or membership
+// change. Other nodes delete data after such a commit, because its quorum keeps a copy. The replica therefore needs a snapshot first.
+func (g *Group) lacksDataForEntries(m *message) bool {
+	return g.stateMachine == nil && g.recovered.lastIndex > 0 && slices.ContainsFunc(m.entries, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() > m.commit &&
+			(entry.GetType() != raftpb.EntryNormal || g.host.config.DecodeSplit != nil && len(g.host.decodeSplits([]*raftpb.Entry{entry})) > 0)
+	})
+}
+
+// GetLastIndex returns the end of the log of groupID, including lost entries, or 0. It may be called after Close.
+func (h *Host) GetLastIndex(groupID uint64) uint64 {
+	return indexLogEnds(h.listLogEnds())[groupID].GetIndex()
 }

@@ -16,6 +16,8 @@ type incomingSnapshot struct {
 	descriptor *pb.RangeDescriptor
 	charge     *snapshotCharge // Nil unless the disk was full at the admission.
 
+	initialAvailableBytes uint64 // At the admission, or 0 if the disk was full or the snapshot is required.
+
 	isSampled    bool // The transfer holds spaceBudget.sampler.
 	awaitsSample bool // Its admission depends on its first chunk of records.
 	isInstalled  bool
@@ -59,7 +61,7 @@ func (i *incomingSnapshot) WriteChunk(chunk []byte) error {
 		return err
 	}
 	if err := i.SnapshotSink.WriteChunk(chunk); err != nil {
-		return err
+		return i.recordTransferError(err)
 	}
 	return i.chargeStagedTables()
 }
@@ -71,7 +73,7 @@ func (i *incomingSnapshot) Finish() error {
 		replaced = view.columns
 	}
 	if err := i.SnapshotSink.Finish(replaced); err != nil {
-		return err
+		return i.recordTransferError(err)
 	}
 	return i.chargeStagedTables()
 }

@@ -75,10 +75,13 @@ type snapshotCharge struct {
 // even in quarantine. Beyond its budget, the snapshot must free space: a replica that lags learns of deletes in no other way.
 // A required snapshot only has to fit twice: no GC could renew the budget while its range is unavailable.
 func (s *store) admitSnapshot(sink multiraft.SnapshotSink, isRequired bool) error {
+	incoming := sink.(*incomingSnapshot)
 	if !s.isDiskFull.Load() {
+		if !isRequired {
+			incoming.initialAvailableBytes = s.availableBytes.Load()
+		}
 		return nil
 	}
-	incoming := sink.(*incomingSnapshot)
 	estimate, spendableSize := s.estimateReplacement(incoming.SnapshotSink), s.budget.spendableSize.Load()
 	if !estimate.hasLocalData {
 		estimate.diskSize = incoming.GetSize()
@@ -88,7 +91,7 @@ func (s *store) admitSnapshot(sink multiraft.SnapshotSink, isRequired bool) erro
 	}
 	if spendingFactor*estimate.diskSize > spendableSize {
 		if estimate.freesSpace && !isRequired {
-			s.recordOversizedOffer(incoming.GetState(), estimate)
+			s.recordOversizedOffer(incoming.GetState(), estimate, s.availableBytes.Load())
 		}
 		if !estimate.freesSpace && !isRequired || spendableSize <= 0 || !s.budget.sampler.tryStart() {
 			return s.newDiskFullError()

@@ -64,8 +64,8 @@ func drawFaults(random *rand.Rand) []fault {
 	return faults[:2+random.IntN(len(faults)-1)]
 }
 
-// injectFaults runs the result of drawFaults, and administrative changes, for faultPhaseDuration.
-func (s *simulation) injectFaults(random *rand.Rand) {
+// injectFaults runs the result of drawFaults, administrative changes and freeDisks, for faultPhaseDuration.
+func (s *simulation) injectFaults(random *rand.Rand, freeDisks func(context.Context)) {
 	s.faults.slots = semaphore.NewWeighted(maxInjectorCount)
 	s.faults.nodes, s.faults.damageCounts = map[*testcluster.Node]*nodeFaults{}, map[testcluster.Role]int{}
 	for _, n := range s.cluster.ListNodes() {
@@ -90,6 +90,7 @@ func (s *simulation) injectFaults(random *rand.Rand) {
 	group.Go(func() { s.sendBlindWrites(ctx) })
 	group.Go(func() { s.revertWindows(ctx) })
 	group.Go(func() { s.runUpgrade(ctx) })
+	group.Go(func() { freeDisks(ctx) })
 	for index := range 1 + random.Uint64N(maxInjectorCount) {
 		group.Go(func() { s.runInjector(ctx, s.newRandom(streamFaults+index), faults, maxPause) })
 	}

@@ -171,6 +171,9 @@ func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
 			config.RelocatesAllLogs = s.seed%relocationSeedPeriod == 1
 		},
 	}
+	if s.hasDiscards() {
+		config.Settings.RangeSizeBytes = 64 << 20 // The snapshots of small ranges would fit.
+	}
 	config.IsUnfinalized = s.startsUnfinalized()
 	s.startReleaseCheck()
 	s.settings.initial = config.Settings
@@ -261,11 +264,12 @@ func (s *simulation) startDrivers() (stopDrivers func()) {
 
 // runWorkload runs the drivers through a phase with faults, and through one without, in which reads must be prompt.
 func (s *simulation) runWorkload(random *rand.Rand) {
+	freeDisks := s.prepareDiscards()
 	faultPhase := history.Record{Kind: history.KindFault, InvokeTime: s.recorder.GetTime(), Error: "fault phase"}
 	finishFeeds := s.startFeeds()
 	finishBackup := s.startBackup()
 	stopDrivers := s.startDrivers()
-	s.injectFaults(random)
+	s.injectFaults(random, freeDisks)
 	stopDrivers()
 	s.waitUntilRecovered()
 	s.finishUpgrade()

@@ -10,5 +10,7 @@
   a store there, its registration waits, and the clone exits once the original responds (`TestCloneWaitsForAnUnresponsiveOriginal`). Either probe suffices, so a network that does not route a machine's address back to
   it costs only up to 1 s (`TestStoreRestartsIfOnlyItOrOnlyMetaReachesItsAddress`).
 - **Limit:** if the address leads to the clone, as when both machines have one IP address, or if the clone has the previous release, it counts as a restart. Its disk is then compared like any other.
+  `TestCloneThatTakesTheAddressOfItsOriginalDoesNotRetireIt` is the expected failure. No probe reaches that original, so only its heartbeats could reveal it. Meta would have to wait for three of them, 750 ms, at each restart after a recent
+  crash, and an original that has lost its address may send none. That was not built.
 - **Test:** `TestCloneOfAnIdleStoreExitsWithoutRetiringItsOriginal` fails without the fix.
 - **Cost:** a local connection and one round trip at each start of a store, about 20 ms more within 3 s of a crash, or up to 4 s if meta cannot reach it.

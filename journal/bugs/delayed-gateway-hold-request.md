@@ -14,7 +14,7 @@
   | A required timestamp in both requests | It breaks every caller. |
   | Rejecting each creation that may be a copy | It breaks renewals, and the repetition after a lost response. |
   | Returning the existing `read_ts` for a repeated hold of the present | A caller that moves its hold would read stale data. |
-  | Keeping the earlier timestamp for as long as the hold is renewed | That caller would stop GC for ever. The hold therefore records the next timestamp, and moves there once the earlier promises have expired. |
+  | Keeping the earlier timestamp for as long as the hold is renewed | That caller would stop GC for ever. The hold therefore records each timestamp with its own expiry. |
   | Digests of the earlier requests | A feed sends ten distinct ones a second. |
   | Deferring a doubtful deletion until the TTL | `DeleteHold` would succeed without its effect. |
 
@@ -24,4 +24,5 @@
   sees neither the timeout nor a request that is still under way. Only an assumed bound on delays separates the two, and safety may not depend on a clock.
 - **Cost:** a caller that deletes one name repeatedly must pass `request_ts`. One that keeps moving a hold to the present delays GC by up to twice its TTL.
   Meta forgets a name after changes of 4,096 others. The fix needs the finalization.
+- **The TypeScript example** reused a name without `request_ts`, as a model-run tester noticed by reading. It now sends one, and its check releases one name twice.
 - **Test:** `TestDelayedDeleteHoldKeepsALaterHoldOfThatName`, `TestDelayedCreateHoldNeitherMovesNorShortensALaterHold`, `TestDelayedWatchPageShortensNoLaterHold`, `TestRepeatedHoldOfThePresentKeepsEachTimeForItsTTLAndAdvances`.

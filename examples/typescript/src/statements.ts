@@ -71,4 +71,7 @@ const balances = {
 };
 assert.deepEqual(balances, { alice: 60n, bob: 40n });
 await wallets.releaseCutOff(holdName);
+// A report that runs again can use the same name.
+await wallets.holdCutOff(holdName, cutOff, 60_000n);
+await wallets.releaseCutOff(holdName);
 console.log("balances at the cut-off:", balances);

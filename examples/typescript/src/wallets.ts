@@ -166,8 +166,10 @@ export class Wallets {
     return (await retryCall(() => this.gateway.createHold({ name: this.keyPrefix + name, time, ttlMs }))).readTs;
   }
 
+  /** requestTs lets name be used again: a delayed copy of this request cannot delete a later hold. */
   async releaseCutOff(name: string): Promise<void> {
-    await retryCall(() => this.gateway.deleteHold({ name: this.keyPrefix + name }));
+    const { readTs: requestTs } = await retryCall(() => this.gateway.getValues({}));
+    await retryCall(() => this.gateway.deleteHold({ name: this.keyPrefix + name, requestTs }));
   }
 
   /** Deletes the entries below endNumber. The counter and the transfer ids stay, so neither is used twice. */

@@ -85,8 +85,9 @@ func TestDelayedWatchPageShortensNoLaterHold(t *testing.T) {
 		h.sendHoldRequest(newHoldRequest(page.ResolvedTs, time.Hour))
 		_, err = h.WatchPage(t.Context(), delayed)
 		requireSuccess(t, err)
-		time.Sleep(3 * time.Second)
 		h.requireHeldTimestamp(delayed.AfterTs)
+		time.Sleep(3 * time.Second)
+		h.requireHeldTimestamp(page.ResolvedTs)
 	})
 }
 

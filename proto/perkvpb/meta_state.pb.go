@@ -286,9 +286,8 @@ type HoldRecord struct {
 	Timestamp      uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	ExpiryUptimeMs uint64                 `protobuf:"varint,3,opt,name=expiry_uptime_ms,json=expiryUptimeMs,proto3" json:"expiry_uptime_ms,omitempty"`
 	IsFeedCursor   bool                   `protobuf:"varint,280,opt,name=is_feed_cursor,json=isFeedCursor,proto3" json:"is_feed_cursor,omitempty"` // As in Hold.
-	// If next_ts is not 0, the hold need not protect an earlier timestamp after move_uptime_ms.
-	NextTs        uint64 `protobuf:"varint,315,opt,name=next_ts,json=nextTs,proto3" json:"next_ts,omitempty"`
-	MoveUptimeMs  uint64 `protobuf:"varint,316,opt,name=move_uptime_ms,json=moveUptimeMs,proto3" json:"move_uptime_ms,omitempty"`
+	// If it is not empty, timestamp is that of the first stage, and expiry_uptime_ms that of the last. Both ascend.
+	Stages        []*HoldStage `protobuf:"bytes,317,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,16 +350,62 @@ func (x *HoldRecord) GetIsFeedCursor() bool {
 	return false
 }
 
-func (x *HoldRecord) GetNextTs() uint64 {
+func (x *HoldRecord) GetStages() []*HoldStage {
 	if x != nil {
-		return x.NextTs
+		return x.Stages
+	}
+	return nil
+}
+
+// HoldStage is a timestamp that a hold protects until expiry_uptime_ms.
+type HoldStage struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp      uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	ExpiryUptimeMs uint64                 `protobuf:"varint,2,opt,name=expiry_uptime_ms,json=expiryUptimeMs,proto3" json:"expiry_uptime_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HoldStage) Reset() {
+	*x = HoldStage{}
+	mi := &file_perkvpb_meta_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldStage) ProtoMessage() {}
+
+func (x *HoldStage) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldStage.ProtoReflect.Descriptor instead.
+func (*HoldStage) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HoldStage) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
 	}
 	return 0
 }
 
-func (x *HoldRecord) GetMoveUptimeMs() uint64 {
+func (x *HoldStage) GetExpiryUptimeMs() uint64 {
 	if x != nil {
-		return x.MoveUptimeMs
+		return x.ExpiryUptimeMs
 	}
 	return 0
 }
@@ -380,7 +425,7 @@ type HoldChange struct {
 
 func (x *HoldChange) Reset() {
 	*x = HoldChange{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[3]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +437,7 @@ func (x *HoldChange) String() string {
 func (*HoldChange) ProtoMessage() {}
 
 func (x *HoldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[3]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +450,7 @@ func (x *HoldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldChange.ProtoReflect.Descriptor instead.
 func (*HoldChange) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HoldChange) GetName() string {
@@ -461,7 +506,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[4]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +518,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[4]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +531,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TimestampSample) GetUptimeMs() uint64 {
@@ -513,7 +558,7 @@ type DownStore struct {
 
 func (x *DownStore) Reset() {
 	*x = DownStore{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[5]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +570,7 @@ func (x *DownStore) String() string {
 func (*DownStore) ProtoMessage() {}
 
 func (x *DownStore) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[5]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +583,7 @@ func (x *DownStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownStore.ProtoReflect.Descriptor instead.
 func (*DownStore) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DownStore) GetNodeId() uint32 {
@@ -565,7 +610,7 @@ type PlacementGroup struct {
 
 func (x *PlacementGroup) Reset() {
 	*x = PlacementGroup{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[6]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +622,7 @@ func (x *PlacementGroup) String() string {
 func (*PlacementGroup) ProtoMessage() {}
 
 func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[6]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +635,7 @@ func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementGroup.ProtoReflect.Descriptor instead.
 func (*PlacementGroup) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{6}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlacementGroup) GetNodeIds() []uint32 {
@@ -610,7 +655,7 @@ type PlacementLayer struct {
 
 func (x *PlacementLayer) Reset() {
 	*x = PlacementLayer{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[7]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +667,7 @@ func (x *PlacementLayer) String() string {
 func (*PlacementLayer) ProtoMessage() {}
 
 func (x *PlacementLayer) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[7]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +680,7 @@ func (x *PlacementLayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementLayer.ProtoReflect.Descriptor instead.
 func (*PlacementLayer) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{7}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlacementLayer) GetGroups() []*PlacementGroup {
@@ -654,7 +699,7 @@ type PlacementLayout struct {
 
 func (x *PlacementLayout) Reset() {
 	*x = PlacementLayout{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[8]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +711,7 @@ func (x *PlacementLayout) String() string {
 func (*PlacementLayout) ProtoMessage() {}
 
 func (x *PlacementLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[8]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +724,7 @@ func (x *PlacementLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementLayout.ProtoReflect.Descriptor instead.
 func (*PlacementLayout) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{8}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlacementLayout) GetLayers() []*PlacementLayer {
@@ -738,7 +783,7 @@ type MetaState struct {
 
 func (x *MetaState) Reset() {
 	*x = MetaState{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[9]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +795,7 @@ func (x *MetaState) String() string {
 func (*MetaState) ProtoMessage() {}
 
 func (x *MetaState) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[9]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +808,7 @@ func (x *MetaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaState.ProtoReflect.Descriptor instead.
 func (*MetaState) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{9}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MetaState) GetAppliedIndex() uint64 {
@@ -1050,7 +1095,7 @@ type TermLeader struct {
 
 func (x *TermLeader) Reset() {
 	*x = TermLeader{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1107,7 @@ func (x *TermLeader) String() string {
 func (*TermLeader) ProtoMessage() {}
 
 func (x *TermLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1120,7 @@ func (x *TermLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermLeader.ProtoReflect.Descriptor instead.
 func (*TermLeader) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TermLeader) GetTerm() uint64 {
@@ -1105,7 +1150,7 @@ type WitnessSets struct {
 
 func (x *WitnessSets) Reset() {
 	*x = WitnessSets{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1162,7 @@ func (x *WitnessSets) String() string {
 func (*WitnessSets) ProtoMessage() {}
 
 func (x *WitnessSets) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1175,7 @@ func (x *WitnessSets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSets.ProtoReflect.Descriptor instead.
 func (*WitnessSets) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{11}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WitnessSets) GetNodeIds() []uint32 {
@@ -1179,7 +1224,7 @@ type MetaTick struct {
 
 func (x *MetaTick) Reset() {
 	*x = MetaTick{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1236,7 @@ func (x *MetaTick) String() string {
 func (*MetaTick) ProtoMessage() {}
 
 func (x *MetaTick) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1249,7 @@ func (x *MetaTick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaTick.ProtoReflect.Descriptor instead.
 func (*MetaTick) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MetaTick) GetSample() *TimestampSample {
@@ -1282,7 +1327,7 @@ type NodeRegistration struct {
 
 func (x *NodeRegistration) Reset() {
 	*x = NodeRegistration{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1339,7 @@ func (x *NodeRegistration) String() string {
 func (*NodeRegistration) ProtoMessage() {}
 
 func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1352,7 @@ func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRegistration.ProtoReflect.Descriptor instead.
 func (*NodeRegistration) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeRegistration) GetNode() *NodeRecord {
@@ -1348,7 +1393,7 @@ type DiscardedMetaState struct {
 
 func (x *DiscardedMetaState) Reset() {
 	*x = DiscardedMetaState{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1405,7 @@ func (x *DiscardedMetaState) String() string {
 func (*DiscardedMetaState) ProtoMessage() {}
 
 func (x *DiscardedMetaState) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1418,7 @@ func (x *DiscardedMetaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedMetaState.ProtoReflect.Descriptor instead.
 func (*DiscardedMetaState) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiscardedMetaState) GetOracleBound() uint64 {
@@ -1444,7 +1489,7 @@ type IncidentReport struct {
 
 func (x *IncidentReport) Reset() {
 	*x = IncidentReport{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1501,7 @@ func (x *IncidentReport) String() string {
 func (*IncidentReport) ProtoMessage() {}
 
 func (x *IncidentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1514,7 @@ func (x *IncidentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentReport.ProtoReflect.Descriptor instead.
 func (*IncidentReport) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{15}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IncidentReport) GetIncident() *Incident {
@@ -1496,7 +1541,7 @@ type IncidentOutbox struct {
 
 func (x *IncidentOutbox) Reset() {
 	*x = IncidentOutbox{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1553,7 @@ func (x *IncidentOutbox) String() string {
 func (*IncidentOutbox) ProtoMessage() {}
 
 func (x *IncidentOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1566,7 @@ func (x *IncidentOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentOutbox.ProtoReflect.Descriptor instead.
 func (*IncidentOutbox) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{16}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IncidentOutbox) GetReports() []*IncidentReport {
@@ -1572,7 +1617,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1629,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1642,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{17}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MetaCommand) GetCommand() isMetaCommand_Command {
@@ -2072,7 +2117,7 @@ type BackupJobs struct {
 
 func (x *BackupJobs) Reset() {
 	*x = BackupJobs{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2129,7 @@ func (x *BackupJobs) String() string {
 func (*BackupJobs) ProtoMessage() {}
 
 func (x *BackupJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2142,7 @@ func (x *BackupJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJobs.ProtoReflect.Descriptor instead.
 func (*BackupJobs) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{18}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupJobs) GetBackupCount() uint32 {
@@ -2130,7 +2175,7 @@ type ProbeMemberRequest struct {
 
 func (x *ProbeMemberRequest) Reset() {
 	*x = ProbeMemberRequest{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2187,7 @@ func (x *ProbeMemberRequest) String() string {
 func (*ProbeMemberRequest) ProtoMessage() {}
 
 func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2200,7 @@ func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberRequest.ProtoReflect.Descriptor instead.
 func (*ProbeMemberRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{19}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProbeMemberRequest) GetNodeId() uint32 {
@@ -2243,7 +2288,7 @@ type ProbeMemberResponse struct {
 
 func (x *ProbeMemberResponse) Reset() {
 	*x = ProbeMemberResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2300,7 @@ func (x *ProbeMemberResponse) String() string {
 func (*ProbeMemberResponse) ProtoMessage() {}
 
 func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2313,7 @@ func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberResponse.ProtoReflect.Descriptor instead.
 func (*ProbeMemberResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{20}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProbeMemberResponse) GetMember() *NodeRecord {
@@ -2471,7 +2516,7 @@ type JoinClusterResponse struct {
 
 func (x *JoinClusterResponse) Reset() {
 	*x = JoinClusterResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2528,7 @@ func (x *JoinClusterResponse) String() string {
 func (*JoinClusterResponse) ProtoMessage() {}
 
 func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[21]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2541,7 @@ func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterResponse.ProtoReflect.Descriptor instead.
 func (*JoinClusterResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{21}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JoinClusterResponse) GetNodeId() uint32 {
@@ -2538,7 +2583,7 @@ type RecordRecoveryRequest struct {
 
 func (x *RecordRecoveryRequest) Reset() {
 	*x = RecordRecoveryRequest{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[22]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2595,7 @@ func (x *RecordRecoveryRequest) String() string {
 func (*RecordRecoveryRequest) ProtoMessage() {}
 
 func (x *RecordRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[22]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2608,7 @@ func (x *RecordRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecordRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{22}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordRecoveryRequest) GetStoreEpoch() uint32 {
@@ -2649,15 +2694,17 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\bfounders\x18\x03 \x03(\v2\x19.perkv.cluster.NodeRecordR\bfounders\x12'\n" +
 	"\x0fcluster_version\x18d \x01(\rR\x0eclusterVersion\x12\x1e\n" +
 	"\n" +
-	"meta_epoch\x18\xf5\x01 \x01(\rR\tmetaEpoch\"\xd0\x01\n" +
+	"meta_epoch\x18\xf5\x01 \x01(\rR\tmetaEpoch\"\xd2\x01\n" +
 	"\n" +
 	"HoldRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12(\n" +
 	"\x10expiry_uptime_ms\x18\x03 \x01(\x04R\x0eexpiryUptimeMs\x12%\n" +
-	"\x0eis_feed_cursor\x18\x98\x02 \x01(\bR\fisFeedCursor\x12\x18\n" +
-	"\anext_ts\x18\xbb\x02 \x01(\x04R\x06nextTs\x12%\n" +
-	"\x0emove_uptime_ms\x18\xbc\x02 \x01(\x04R\fmoveUptimeMs\"\xa7\x02\n" +
+	"\x0eis_feed_cursor\x18\x98\x02 \x01(\bR\fisFeedCursor\x121\n" +
+	"\x06stages\x18\xbd\x02 \x03(\v2\x18.perkv.cluster.HoldStageR\x06stagesJ\x06\b\xbb\x02\x10\xbc\x02J\x06\b\xbc\x02\x10\xbd\x02\"S\n" +
+	"\tHoldStage\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12(\n" +
+	"\x10expiry_uptime_ms\x18\x02 \x01(\x04R\x0eexpiryUptimeMs\"\xa7\x02\n" +
 	"\n" +
 	"HoldChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -2889,138 +2936,140 @@ func file_perkvpb_meta_state_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_meta_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_perkvpb_meta_state_proto_goTypes = []any{
 	(NodePhase)(0),                      // 0: perkv.cluster.NodePhase
 	(*NodeRecord)(nil),                  // 1: perkv.cluster.NodeRecord
 	(*Genesis)(nil),                     // 2: perkv.cluster.Genesis
 	(*HoldRecord)(nil),                  // 3: perkv.cluster.HoldRecord
-	(*HoldChange)(nil),                  // 4: perkv.cluster.HoldChange
-	(*TimestampSample)(nil),             // 5: perkv.cluster.TimestampSample
-	(*DownStore)(nil),                   // 6: perkv.cluster.DownStore
-	(*PlacementGroup)(nil),              // 7: perkv.cluster.PlacementGroup
-	(*PlacementLayer)(nil),              // 8: perkv.cluster.PlacementLayer
-	(*PlacementLayout)(nil),             // 9: perkv.cluster.PlacementLayout
-	(*MetaState)(nil),                   // 10: perkv.cluster.MetaState
-	(*TermLeader)(nil),                  // 11: perkv.cluster.TermLeader
-	(*WitnessSets)(nil),                 // 12: perkv.cluster.WitnessSets
-	(*MetaTick)(nil),                    // 13: perkv.cluster.MetaTick
-	(*NodeRegistration)(nil),            // 14: perkv.cluster.NodeRegistration
-	(*DiscardedMetaState)(nil),          // 15: perkv.cluster.DiscardedMetaState
-	(*IncidentReport)(nil),              // 16: perkv.cluster.IncidentReport
-	(*IncidentOutbox)(nil),              // 17: perkv.cluster.IncidentOutbox
-	(*MetaCommand)(nil),                 // 18: perkv.cluster.MetaCommand
-	(*BackupJobs)(nil),                  // 19: perkv.cluster.BackupJobs
-	(*ProbeMemberRequest)(nil),          // 20: perkv.cluster.ProbeMemberRequest
-	(*ProbeMemberResponse)(nil),         // 21: perkv.cluster.ProbeMemberResponse
-	(*JoinClusterResponse)(nil),         // 22: perkv.cluster.JoinClusterResponse
-	(*RecordRecoveryRequest)(nil),       // 23: perkv.cluster.RecordRecoveryRequest
-	nil,                                 // 24: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	(*ClusterSettings)(nil),             // 25: perkv.cluster.ClusterSettings
-	(*UnorderedHoldCall)(nil),           // 26: perkv.cluster.UnorderedHoldCall
-	(*UnorderedHoldHistory)(nil),        // 27: perkv.cluster.UnorderedHoldHistory
-	(*Membership)(nil),                  // 28: perkv.cluster.Membership
-	(*Incident)(nil),                    // 29: perkv.cluster.Incident
-	(*LogPosition)(nil),                 // 30: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),             // 31: perkv.cluster.RangeDescriptor
-	(*Administration)(nil),              // 32: perkv.cluster.Administration
-	(*FenceRecord)(nil),                 // 33: perkv.cluster.FenceRecord
-	(*ClusterVersion)(nil),              // 34: perkv.cluster.ClusterVersion
-	(*RangeRecovery)(nil),               // 35: perkv.cluster.RangeRecovery
-	(*BackupRecord)(nil),                // 36: perkv.cluster.BackupRecord
-	(*RestoreRecord)(nil),               // 37: perkv.cluster.RestoreRecord
-	(*Lineage)(nil),                     // 38: perkv.cluster.Lineage
-	(*NodeVersion)(nil),                 // 39: perkv.cluster.NodeVersion
-	(*Hold)(nil),                        // 40: perkv.cluster.Hold
-	(*AdministrationChange)(nil),        // 41: perkv.cluster.AdministrationChange
-	(*AcknowledgeIncidentsRequest)(nil), // 42: perkv.cluster.AcknowledgeIncidentsRequest
-	(*UpdateFencesRequest)(nil),         // 43: perkv.cluster.UpdateFencesRequest
-	(*ReportBackupRequest)(nil),         // 44: perkv.cluster.ReportBackupRequest
-	(*GetClusterResponse)(nil),          // 45: perkv.cluster.GetClusterResponse
-	(*HealthReport)(nil),                // 46: perkv.cluster.HealthReport
-	(*EntryId)(nil),                     // 47: perkv.cluster.EntryId
-	(*RecoveryBounds)(nil),              // 48: perkv.cluster.RecoveryBounds
+	(*HoldStage)(nil),                   // 4: perkv.cluster.HoldStage
+	(*HoldChange)(nil),                  // 5: perkv.cluster.HoldChange
+	(*TimestampSample)(nil),             // 6: perkv.cluster.TimestampSample
+	(*DownStore)(nil),                   // 7: perkv.cluster.DownStore
+	(*PlacementGroup)(nil),              // 8: perkv.cluster.PlacementGroup
+	(*PlacementLayer)(nil),              // 9: perkv.cluster.PlacementLayer
+	(*PlacementLayout)(nil),             // 10: perkv.cluster.PlacementLayout
+	(*MetaState)(nil),                   // 11: perkv.cluster.MetaState
+	(*TermLeader)(nil),                  // 12: perkv.cluster.TermLeader
+	(*WitnessSets)(nil),                 // 13: perkv.cluster.WitnessSets
+	(*MetaTick)(nil),                    // 14: perkv.cluster.MetaTick
+	(*NodeRegistration)(nil),            // 15: perkv.cluster.NodeRegistration
+	(*DiscardedMetaState)(nil),          // 16: perkv.cluster.DiscardedMetaState
+	(*IncidentReport)(nil),              // 17: perkv.cluster.IncidentReport
+	(*IncidentOutbox)(nil),              // 18: perkv.cluster.IncidentOutbox
+	(*MetaCommand)(nil),                 // 19: perkv.cluster.MetaCommand
+	(*BackupJobs)(nil),                  // 20: perkv.cluster.BackupJobs
+	(*ProbeMemberRequest)(nil),          // 21: perkv.cluster.ProbeMemberRequest
+	(*ProbeMemberResponse)(nil),         // 22: perkv.cluster.ProbeMemberResponse
+	(*JoinClusterResponse)(nil),         // 23: perkv.cluster.JoinClusterResponse
+	(*RecordRecoveryRequest)(nil),       // 24: perkv.cluster.RecordRecoveryRequest
+	nil,                                 // 25: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	(*ClusterSettings)(nil),             // 26: perkv.cluster.ClusterSettings
+	(*UnorderedHoldCall)(nil),           // 27: perkv.cluster.UnorderedHoldCall
+	(*UnorderedHoldHistory)(nil),        // 28: perkv.cluster.UnorderedHoldHistory
+	(*Membership)(nil),                  // 29: perkv.cluster.Membership
+	(*Incident)(nil),                    // 30: perkv.cluster.Incident
+	(*LogPosition)(nil),                 // 31: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),             // 32: perkv.cluster.RangeDescriptor
+	(*Administration)(nil),              // 33: perkv.cluster.Administration
+	(*FenceRecord)(nil),                 // 34: perkv.cluster.FenceRecord
+	(*ClusterVersion)(nil),              // 35: perkv.cluster.ClusterVersion
+	(*RangeRecovery)(nil),               // 36: perkv.cluster.RangeRecovery
+	(*BackupRecord)(nil),                // 37: perkv.cluster.BackupRecord
+	(*RestoreRecord)(nil),               // 38: perkv.cluster.RestoreRecord
+	(*Lineage)(nil),                     // 39: perkv.cluster.Lineage
+	(*NodeVersion)(nil),                 // 40: perkv.cluster.NodeVersion
+	(*Hold)(nil),                        // 41: perkv.cluster.Hold
+	(*AdministrationChange)(nil),        // 42: perkv.cluster.AdministrationChange
+	(*AcknowledgeIncidentsRequest)(nil), // 43: perkv.cluster.AcknowledgeIncidentsRequest
+	(*UpdateFencesRequest)(nil),         // 44: perkv.cluster.UpdateFencesRequest
+	(*ReportBackupRequest)(nil),         // 45: perkv.cluster.ReportBackupRequest
+	(*GetClusterResponse)(nil),          // 46: perkv.cluster.GetClusterResponse
+	(*HealthReport)(nil),                // 47: perkv.cluster.HealthReport
+	(*EntryId)(nil),                     // 48: perkv.cluster.EntryId
+	(*RecoveryBounds)(nil),              // 49: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
-	25, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
+	26, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
 	1,  // 2: perkv.cluster.Genesis.founders:type_name -> perkv.cluster.NodeRecord
-	3,  // 3: perkv.cluster.HoldChange.hold:type_name -> perkv.cluster.HoldRecord
-	26, // 4: perkv.cluster.HoldChange.unordered_call:type_name -> perkv.cluster.UnorderedHoldCall
-	27, // 5: perkv.cluster.HoldChange.unordered_history:type_name -> perkv.cluster.UnorderedHoldHistory
-	7,  // 6: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
-	8,  // 7: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
-	28, // 8: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
-	2,  // 9: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
-	1,  // 10: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	29, // 11: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
-	30, // 12: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 13: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
-	5,  // 14: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
-	3,  // 15: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
-	31, // 16: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 17: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
-	32, // 18: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
-	4,  // 19: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
-	33, // 20: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
-	12, // 21: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
-	5,  // 22: perkv.cluster.MetaState.outcome_samples:type_name -> perkv.cluster.TimestampSample
-	34, // 23: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	35, // 24: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
-	19, // 25: perkv.cluster.MetaState.unreported_jobs:type_name -> perkv.cluster.BackupJobs
-	36, // 26: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
-	37, // 27: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
-	38, // 28: perkv.cluster.MetaState.lineage:type_name -> perkv.cluster.Lineage
-	11, // 29: perkv.cluster.MetaState.term_leaders:type_name -> perkv.cluster.TermLeader
-	5,  // 30: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	30, // 31: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 32: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 33: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	39, // 34: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 35: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	40, // 36: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
-	34, // 37: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	24, // 38: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	29, // 39: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
-	15, // 40: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
-	16, // 41: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
-	13, // 42: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	14, // 43: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 44: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	31, // 45: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 46: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	41, // 47: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
-	1,  // 48: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 49: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	16, // 50: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
-	42, // 51: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
-	43, // 52: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	12, // 53: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	34, // 54: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	23, // 55: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
-	44, // 56: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
-	37, // 57: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
-	38, // 58: perkv.cluster.MetaCommand.record_lineage:type_name -> perkv.cluster.Lineage
-	39, // 59: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 60: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 61: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	45, // 62: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 63: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	30, // 64: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	46, // 65: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
-	10, // 66: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	47, // 67: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
-	47, // 68: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	47, // 69: perkv.cluster.ProbeMemberResponse.term_ends:type_name -> perkv.cluster.EntryId
-	39, // 70: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 71: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	29, // 72: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
-	48, // 73: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	4,  // 3: perkv.cluster.HoldRecord.stages:type_name -> perkv.cluster.HoldStage
+	3,  // 4: perkv.cluster.HoldChange.hold:type_name -> perkv.cluster.HoldRecord
+	27, // 5: perkv.cluster.HoldChange.unordered_call:type_name -> perkv.cluster.UnorderedHoldCall
+	28, // 6: perkv.cluster.HoldChange.unordered_history:type_name -> perkv.cluster.UnorderedHoldHistory
+	8,  // 7: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
+	9,  // 8: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
+	29, // 9: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
+	2,  // 10: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
+	1,  // 11: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	30, // 12: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
+	31, // 13: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
+	7,  // 14: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
+	6,  // 15: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
+	3,  // 16: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
+	32, // 17: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
+	10, // 18: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
+	33, // 19: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
+	5,  // 20: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
+	34, // 21: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	13, // 22: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
+	6,  // 23: perkv.cluster.MetaState.outcome_samples:type_name -> perkv.cluster.TimestampSample
+	35, // 24: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	36, // 25: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
+	20, // 26: perkv.cluster.MetaState.unreported_jobs:type_name -> perkv.cluster.BackupJobs
+	37, // 27: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
+	38, // 28: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
+	39, // 29: perkv.cluster.MetaState.lineage:type_name -> perkv.cluster.Lineage
+	12, // 30: perkv.cluster.MetaState.term_leaders:type_name -> perkv.cluster.TermLeader
+	6,  // 31: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	31, // 32: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	7,  // 33: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 34: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	40, // 35: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 36: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	41, // 37: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
+	35, // 38: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	25, // 39: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	30, // 40: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
+	16, // 41: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
+	17, // 42: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
+	14, // 43: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	15, // 44: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 45: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	32, // 46: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	10, // 47: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	42, // 48: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 49: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	5,  // 50: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	17, // 51: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
+	43, // 52: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
+	44, // 53: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	13, // 54: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	35, // 55: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	24, // 56: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
+	45, // 57: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
+	38, // 58: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
+	39, // 59: perkv.cluster.MetaCommand.record_lineage:type_name -> perkv.cluster.Lineage
+	40, // 60: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 61: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 62: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	46, // 63: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 64: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	31, // 65: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	47, // 66: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
+	11, // 67: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	48, // 68: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	48, // 69: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	48, // 70: perkv.cluster.ProbeMemberResponse.term_ends:type_name -> perkv.cluster.EntryId
+	40, // 71: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 72: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	30, // 73: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
+	49, // 74: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -3037,7 +3086,7 @@ func file_perkvpb_meta_state_proto_init() {
 	file_perkvpb_meta_holds_proto_init()
 	file_perkvpb_meta_settings_proto_init()
 	file_perkvpb_version_proto_init()
-	file_perkvpb_meta_state_proto_msgTypes[17].OneofWrappers = []any{
+	file_perkvpb_meta_state_proto_msgTypes[18].OneofWrappers = []any{
 		(*MetaCommand_Tick)(nil),
 		(*MetaCommand_RaiseOracleBound)(nil),
 		(*MetaCommand_RaiseNextRangeId)(nil),
@@ -3075,7 +3124,7 @@ func file_perkvpb_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_state_proto_rawDesc), len(file_perkvpb_meta_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,8 +84,13 @@ func (m *HoldRecord) CloneVT() *HoldRecord {
 	r.Timestamp = m.Timestamp
 	r.ExpiryUptimeMs = m.ExpiryUptimeMs
 	r.IsFeedCursor = m.IsFeedCursor
-	r.NextTs = m.NextTs
-	r.MoveUptimeMs = m.MoveUptimeMs
+	if rhs := m.Stages; rhs != nil {
+		tmpContainer := make([]*HoldStage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Stages = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -94,6 +99,24 @@ func (m *HoldRecord) CloneVT() *HoldRecord {
 }
 
 func (m *HoldRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *HoldStage) CloneVT() *HoldStage {
+	if m == nil {
+		return (*HoldStage)(nil)
+	}
+	r := new(HoldStage)
+	r.Timestamp = m.Timestamp
+	r.ExpiryUptimeMs = m.ExpiryUptimeMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *HoldStage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1092,17 +1115,50 @@ func (this *HoldRecord) EqualVT(that *HoldRecord) bool {
 	if this.IsFeedCursor != that.IsFeedCursor {
 		return false
 	}
-	if this.NextTs != that.NextTs {
+	if len(this.Stages) != len(that.Stages) {
 		return false
 	}
-	if this.MoveUptimeMs != that.MoveUptimeMs {
-		return false
+	for i, vx := range this.Stages {
+		vy := that.Stages[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &HoldStage{}
+			}
+			if q == nil {
+				q = &HoldStage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *HoldRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*HoldRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *HoldStage) EqualVT(that *HoldStage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Timestamp != that.Timestamp {
+		return false
+	}
+	if this.ExpiryUptimeMs != that.ExpiryUptimeMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *HoldStage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*HoldStage)
 	if !ok {
 		return false
 	}
@@ -3036,19 +3092,19 @@ func (m *HoldRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MoveUptimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveUptimeMs))
-		i--
-		dAtA[i] = 0x13
-		i--
-		dAtA[i] = 0xe0
-	}
-	if m.NextTs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextTs))
-		i--
-		dAtA[i] = 0x13
-		i--
-		dAtA[i] = 0xd8
+	if len(m.Stages) > 0 {
+		for iNdEx := len(m.Stages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Stages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x13
+			i--
+			dAtA[i] = 0xea
+		}
 	}
 	if m.IsFeedCursor {
 		i--
@@ -3078,6 +3134,49 @@ func (m *HoldRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *HoldStage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *HoldStage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *HoldStage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryUptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryUptimeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Timestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -5652,11 +5751,27 @@ func (m *HoldRecord) SizeVT() (n int) {
 	if m.IsFeedCursor {
 		n += 3
 	}
-	if m.NextTs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextTs))
+	if len(m.Stages) > 0 {
+		for _, e := range m.Stages {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
-	if m.MoveUptimeMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MoveUptimeMs))
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *HoldStage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Timestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
+	}
+	if m.ExpiryUptimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryUptimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7290,11 +7405,11 @@ func (m *HoldRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFeedCursor = bool(v != 0)
-		case 315:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextTs", wireType)
+		case 317:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stages", wireType)
 			}
-			m.NextTs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7304,16 +7419,82 @@ func (m *HoldRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NextTs |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 316:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MoveUptimeMs", wireType)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
 			}
-			m.MoveUptimeMs = 0
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stages = append(m.Stages, &HoldStage{})
+			if err := m.Stages[len(m.Stages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *HoldStage) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: HoldStage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: HoldStage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+			}
+			m.Timestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7323,7 +7504,26 @@ func (m *HoldRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MoveUptimeMs |= uint64(b&0x7F) << shift
+				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryUptimeMs", wireType)
+			}
+			m.ExpiryUptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryUptimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13842,11 +14042,11 @@ func (m *HoldRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFeedCursor = bool(v != 0)
-		case 315:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextTs", wireType)
+		case 317:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stages", wireType)
 			}
-			m.NextTs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13856,16 +14056,82 @@ func (m *HoldRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NextTs |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 316:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MoveUptimeMs", wireType)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
 			}
-			m.MoveUptimeMs = 0
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stages = append(m.Stages, &HoldStage{})
+			if err := m.Stages[len(m.Stages)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *HoldStage) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: HoldStage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: HoldStage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+			}
+			m.Timestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13875,7 +14141,26 @@ func (m *HoldRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MoveUptimeMs |= uint64(b&0x7F) << shift
+				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryUptimeMs", wireType)
+			}
+			m.ExpiryUptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryUptimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -52,8 +52,8 @@ func (d Draft) pauseHolds(durationMs uint64) {
 	for index, hold := range d.Holds {
 		d.Holds[index] = hold.CloneVT()
 		d.Holds[index].ExpiryUptimeMs += durationMs
-		if hold.NextTs != 0 {
-			d.Holds[index].MoveUptimeMs += durationMs
+		for _, stage := range d.Holds[index].Stages {
+			stage.ExpiryUptimeMs += durationMs
 		}
 	}
 }
@@ -65,6 +65,7 @@ func (d Draft) advanceSafePoints(tick *pb.MetaTick) {
 	if slices.ContainsFunc(d.Holds, isExpired) {
 		d.Holds = slices.DeleteFunc(slices.Clone(d.Holds), isExpired)
 	}
+	d.expireHoldStages()
 	retentionMs := d.GetEffectiveRetentionMs()
 	d.Samples = d.addSample(d.Samples, tick.Sample, retentionMs)
 	d.recordOutcomeSample(tick.Sample)

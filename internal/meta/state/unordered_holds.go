@@ -31,7 +31,7 @@ func (s State) orderHoldChange(change *pb.HoldChange, previous *pb.UnorderedHold
 		mayBeCopy, history.MaxTs = mayBeCopy && change.Hold.Timestamp <= history.MaxTs, max(history.MaxTs, change.Hold.Timestamp)
 	}
 	if mayBeCopy && isHeld {
-		return s.extendHold(s.Holds[index], change.Hold), history, nil
+		return extendHold(s.Holds[index], change.Hold, call.TtlMs), history, nil
 	}
 	return change.Hold, history, nil
 }
@@ -50,22 +50,4 @@ func (s State) checkHoldDeletion(change *pb.HoldChange, isHeld, hasEarlierDeleti
 			change.Name, callerTS, remedy)
 	}
 	return nil
-}
-
-// extendHold returns a hold that protects requested, and each timestamp of current until the expiry that it had. A caller that keeps
-// moving the hold in this way thereby delays GC by at most twice its TTL.
-func (s State) extendHold(current, requested *pb.HoldRecord) *pb.HoldRecord {
-	heldTS, nextTS, moveUptimeMs := current.Timestamp, current.NextTs, current.MoveUptimeMs
-	if nextTS != 0 && moveUptimeMs <= s.UptimeMs {
-		heldTS, nextTS = max(heldTS, nextTS), 0
-	}
-	if nextTS == 0 {
-		nextTS, moveUptimeMs = requested.Timestamp, current.ExpiryUptimeMs
-	}
-	extended := requested.CloneVT()
-	extended.Timestamp, extended.ExpiryUptimeMs = min(heldTS, requested.Timestamp), max(current.ExpiryUptimeMs, requested.ExpiryUptimeMs)
-	if nextTS = min(nextTS, requested.Timestamp); nextTS > extended.Timestamp {
-		extended.NextTs, extended.MoveUptimeMs = nextTS, moveUptimeMs
-	}
-	return extended
 }

@@ -182,13 +182,13 @@ func describeRebuild(survey *metaSurvey, rebuild *state.Rebuild, report *MetaRep
 		report.Losses = append(report.Losses, fmt.Sprintf("the progress of %d continuous backups and of any restore or standby, until they report again",
 			jobs.BackupCount))
 	}
-	switch source := rebuild.Source.GetState(); {
-	case source == nil:
+	switch {
+	case rebuild.Source == nil:
 		report.Losses = append(report.Losses, fmt.Sprintf("every hold (meta had %d), the earlier incidents, and pending removals and "+
 			"maintenance of nodes", rebuild.Summary.HoldCount))
-	case !rebuild.IsProven || source.AppliedTerm != rebuild.Summary.Entry.Term || source.AppliedIndex < rebuild.Summary.Entry.Index:
+	case !rebuild.HasWitnessedEntry():
 		report.Losses = append(report.Losses, fmt.Sprintf("any change of a hold, an incident, a removal or a maintenance that the member at %s "+
-			"had missed (it has %d holds, and the stores last saw %d)", report.SourceAddress, len(rebuild.Holds), rebuild.Summary.GetHoldCount()))
+			"had missed, except the holds of other members (%d holds are kept, and the stores last saw %d)", report.SourceAddress, len(rebuild.Holds), rebuild.Summary.GetHoldCount()))
 	}
 }
 

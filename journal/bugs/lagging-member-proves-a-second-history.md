@@ -13,9 +13,9 @@
   leader runs 469ac2b4. They then need a newest directory or `perkv recover meta`. The new fields have no feature gate: that release ignores them, no command reads them, and their absence only causes that wait.
 - **Open:** C's records of the second history make the newest directories of A and B look old, so meta waits until C starts on an empty directory. If they have restarted more often than in the second history, C's
   later term can win the election instead. Meta then lacks the hold until it has merged their state, and reports an incident. C cannot just stop when it lacks a witness's entry: after a lost history, one witness that returns would stop every member.
-- **Open in `perkv recover meta`,** found by the same review: it keeps the state with the latest term, so it drops a hold that a running newest directory has, and reports that loss. An attempt preferred a member that has applied
-  the witnesses' last entry, and records their incarnations. It kept the hold in only 7 of 15 runs, probably because a disk's commit index lags behind that entry, and was removed. Without that condition, a lagging member could displace a
-  complete one. Merging the holds of all members is untried. `TestMetaRecoveryPrefersANewestDiskToASecondHistory` is the expected failure.
+- **`perkv recover meta`,** by the same review, kept the state with the latest term, and so dropped a hold that a running newest directory had. It now merges the holds, bounds and ids of every member of the same group into that
+  state, as the leader does for a member that returns. An earlier attempt preferred a member that had applied the witnesses' last entry, and kept the hold in only 7 of 15 runs. Incidents, removals and maintenance still come from one member, as the report says.
+  The report also compares the leader's nonce before it says that nothing was lost. `TestMetaRecoveryKeepsTheHoldsOfANewestDiskBesideASecondHistory` was the expected failure.
 - **Tests:** `TestLaggingMemberProvesNoSecondHistoryComplete` failed in both variants without a fix, and `TestSecondHistoryOnImagesFromBeforeAResumptionProvesNothing` with the first one.
   `TestOnlyEntriesOfTheSameLeaderProveAWitnessedEntry` covers a history without a tick, for which no scenario was found.
   `TestOldMetaDisksResumeBesideALogWithUnwitnessedTerms` fails without the ends of the terms. `TestNewestDisksRecoverMetaBesideALaggingMemberOfASecondHistory` is the expected failure, and checks the remedy.

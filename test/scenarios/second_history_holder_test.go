@@ -111,20 +111,17 @@ func TestOldMetaDisksResumeBesideALogWithUnwitnessedTerms(t *testing.T) {
 	})
 }
 
-func TestMetaRecoveryPrefersANewestDiskToASecondHistory(t *testing.T) {
+func TestMetaRecoveryKeepsTheHoldsOfANewestDiskBesideASecondHistory(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a recovery keeps the state with the latest term", func() (violation error) {
-		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-			_, restoreNewestDisks := forkBesideALaggingMember(s, false)
-			restoreNewestDisks()
-			s.RestartNodes(s.ListMetaMembers()...)
-			time.Sleep(3 * time.Second)
-			s.RecoverMeta()
-			status, err := s.GetStatus(s.Context)
-			s.Require(err)
-			violation = checkReportHold(status)
-		})
-		return violation
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		_, restoreNewestDisks := forkBesideALaggingMember(s, false)
+		restoreNewestDisks()
+		s.RestartNodes(s.ListMetaMembers()...)
+		time.Sleep(3 * time.Second)
+		s.RecoverMeta()
+		status, err := s.GetStatus(s.Context)
+		s.Require(err)
+		s.Require(checkReportHold(status))
 	})
 }

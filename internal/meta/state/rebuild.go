@@ -60,6 +60,28 @@ func (r Remains) findSource() (source *pb.InspectMemberResponse) {
 	return source
 }
 
+// mergeMembers adds to d, the source's state, what the other members of its group have and it lacks. The source has the latest term, but
+// members on old disks may have written that in a second history.
+func (r Remains) mergeMembers(d Draft) {
+	for _, member := range r.Members {
+		if member.State.GetAppliedIndex() == 0 || member.State.GetGenesis().GetMetaEpoch() != d.GetGenesis().GetMetaEpoch() {
+			continue
+		}
+		discarded := State{member.State}.ExtractDiscardedState(d.State)
+		discarded.ClusterVersion = nil // It may be uncommitted, and restoreGenesis takes that of the stores.
+		if len(discarded.Holds) > 0 || len(d.ListLostChanges(discarded)) > 0 {
+			d.mergeDiscardedState(discarded)
+		}
+	}
+}
+
+// HasWitnessedEntry reports whether the source has applied the entry of the summary, which the witnesses prove to be the last.
+func (r *Rebuild) HasWitnessedEntry() bool {
+	source, entry := State{r.Source.GetState()}, r.Summary.GetEntry()
+	return r.IsProven && source.GetAppliedTerm() == entry.Term && source.AppliedIndex >= entry.Index &&
+		source.GetLeaderNonce(entry.Term) == entry.LeaderNonce
+}
+
 func getEntry(state *pb.MetaState) *pb.EntryId {
 	return &pb.EntryId{Term: state.GetAppliedTerm(), Index: state.GetAppliedIndex()}
 }
@@ -74,7 +96,11 @@ func (r Remains) findSummary() (newest *pb.MetaSummary, isLatest bool) {
 			newest = summary
 		}
 	}
-	return newest, newest != nil && kv.CompareEntries(newest.Entry, lastEntry) == 0
+	if newest == nil || kv.CompareEntries(newest.Entry, lastEntry) != 0 {
+		return newest, false
+	}
+	newest.Entry = lastEntry // Only that has the leader's nonce.
+	return newest, true
 }
 
 // RebuildState merges the remains into the first state of the group metaEpoch, whose oracle starts above minTimestamp. It returns
@@ -86,6 +112,7 @@ func (r Remains) RebuildState(metaEpoch uint32, minTimestamp kv.Timestamp) *Rebu
 		return nil
 	}
 	d := Draft{State{cmp.Or(rebuild.Source.GetState().CloneVT(), &pb.MetaState{})}}
+	r.mergeMembers(d)
 	settings := d.GetSettings()
 	isSummaryNewer := kv.CompareEntries(summary.GetEntry(), getEntry(d.MetaState)) > 0
 	if isSummaryNewer {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -65,15 +66,21 @@ func InitCluster(
 ) (*pb.GetClusterResponse, error) {
 	pool := transport.NewPool(transport.PoolConfig{Network: transport.TCPNetwork{}, TLS: tlsConfig})
 	defer pool.Close()
+	return RequestInit(ctx, pool, &pb.InitRequest{Settings: settings, Endpoints: endpoints, RequestId: rand.Uint64()})
+}
+
+// RequestInit is InitCluster through pool. It repeats request after a lost connection, because the first founder stores only one cluster.
+func RequestInit(ctx context.Context, pool *transport.Pool, request *pb.InitRequest) (*pb.GetClusterResponse, error) {
 	response := &pb.GetClusterResponse{}
 	startTime := time.Now()
 	var finalErr error
 	err := retry.WaitUntil(ctx, func() error {
 		var unreachableErrs []error
-		for _, endpoint := range endpoints {
+		for _, endpoint := range request.Endpoints {
 			peer := pool.GetPeer(endpoint, transport.LaneRequest)
-			finalErr = peer.Call(ctx, transport.MethodInit, &pb.InitRequest{Settings: settings, Endpoints: endpoints}, response, 0)
-			if kv.HasCode(finalErr, pb.Code_CODE_UNAVAILABLE) {
+			finalErr = peer.Call(ctx, transport.MethodInit, request, response, 0)
+			if kv.HasCode(finalErr, pb.Code_CODE_UNAVAILABLE) || kv.HasCode(finalErr, pb.Code_CODE_OUTCOME_UNKNOWN) {
+				startTime = time.Now()
 				return finalErr
 			} else if !kv.HasCode(finalErr, pb.Code_CODE_NOT_SENT) {
 				return nil

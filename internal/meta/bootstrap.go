@@ -96,7 +96,8 @@ func (s *Server) answerProbe(
 	response.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
 	response.Member, response.IsDiskStale = s.newRecord(), s.isDiskStale.Load()
 	response.Version, response.CertificateFault = s.describeVersion(), s.config.DescribeCertificateFault()
-	response.LacksJoinAddresses = len(s.config.JoinAddresses) == 0
+	response.LacksJoinAddresses = s.joinsOnlyAliases.Load() ||
+		!slices.ContainsFunc(s.config.JoinAddresses, func(address string) bool { return address != s.config.AdvertiseAddress })
 	if s.wasInCluster.Load() {
 		response.ClusterId = s.getExpectedClusterID()
 	}
@@ -152,7 +153,14 @@ func newInitializedError(address string) error {
 		"the cluster is already initialized (meta member %s belongs to it): `perkv status` shows its state", address)
 }
 
-func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, response *pb.GetClusterResponse) error {
+// initAttempt is the cluster that an InitRequest has tried to create.
+type initAttempt struct {
+	requestID uint64
+	genesis   *pb.Genesis
+}
+
+// foundCluster returns nil if the first founder has stored the genesis of request.
+func (s *Server) foundCluster(ctx context.Context, request *pb.InitRequest) error {
 	settings, err := resolveSettings(request.Settings)
 	if err != nil {
 		return err
@@ -167,11 +175,23 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 	// The cluster id is a durable random number of the first founder, so a crash while storing it changes nothing.
 	genesis := &pb.Genesis{ClusterId: founders[0].RegistrationToken, Settings: settings, Founders: founders}
 	genesis.ClusterVersion = s.selectInitialVersion(request.MaxClusterVersion, answers)
-	if err := s.createCluster(ctx, genesis); err != nil {
+	s.lastInitAttempt.Store(&initAttempt{request.RequestId, genesis})
+	return s.createCluster(ctx, genesis)
+}
+
+func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, response *pb.GetClusterResponse) error {
+	earlier := s.lastInitAttempt.Load()
+	err := s.foundCluster(ctx, request)
+	isRepetition := kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) && earlier != nil && earlier.requestID != 0 && earlier.requestID == request.RequestId
+	if err != nil && !isRepetition {
 		return err
 	}
 	for deadline := time.Now().Add(electionTimeout); time.Now().Before(deadline); {
-		if m := s.member.Load(); m != nil && s.CheckHealth() == nil && (m.leader.Load() != nil ||
+		m := s.member.Load()
+		if m != nil && isRepetition && !m.machine.getState().Genesis.EqualVT(earlier.genesis) {
+			return err // A concurrent request has won.
+		}
+		if m != nil && s.CheckHealth() == nil && (m.leader.Load() != nil ||
 			slices.ContainsFunc(s.probeMembers(ctx, m.listPeerAddresses()), probe.GetIsLeader)) {
 			m.describeCluster(response)
 			return nil
@@ -194,8 +214,8 @@ func (s *Server) checkEndpoints(ctx context.Context, endpoints []string, founder
 			return founder.RegistrationToken == answer.Member.GetRegistrationToken()
 		}
 		if answer.GetLacksJoinAddresses() && answer.ClusterId == 0 && !slices.ContainsFunc(founders, isFounder) {
-			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "meta member %s of --endpoints has no --join, and that of %s omits it, so it "+
-				"would not belong to the cluster: restart every member with --join and the addresses of all", answer.address, s.config.AdvertiseAddress)
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "meta member %s of --endpoints has no --join that names another member, and that of %s "+
+				"omits it, so it would not belong to the cluster: restart every member with --join and the addresses of all", answer.address, s.config.AdvertiseAddress)
 		}
 	}
 	return nil
@@ -336,6 +356,9 @@ func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State, error
 	registration := &pb.NodeRegistration{Node: s.newRecord(), Version: s.describeVersion()}
 	registration.Node.NodeId = 0
 	probes := s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses))
+	s.joinsOnlyAliases.Store(!slices.ContainsFunc(probes, func(answer probe) bool {
+		return answer.GetMember().GetRegistrationToken() != registration.Node.RegistrationToken
+	}))
 	reason := metaclient.NotInitializedMessage
 	if s.config.ClusterID != 0 {
 		reason = describeFailedProbes(s.config.ClusterID, probes)

@@ -42,6 +42,8 @@ type Server struct {
 	joinTime     atomic.Pointer[time.Time] // When this process joined an existing cluster, or nil.
 	rebuild      groupRebuild
 
+	joinsOnlyAliases atomic.Bool // At the last probes of findCluster, every address of the join list led to this node.
+	lastInitAttempt  atomic.Pointer[initAttempt]
 	// genesisRequests passes a new cluster to waitForCluster, which alone assigns the node's id.
 	genesisRequests chan genesisRequest
 	// formerPeerAddresses extends the join list after the node has retired an id. Only Run's goroutine uses it.

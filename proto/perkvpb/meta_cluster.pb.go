@@ -154,6 +154,7 @@ type InitRequest struct {
 	Settings          *ClusterSettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`                                                 // A zero field selects its default.
 	MaxClusterVersion uint32                 `protobuf:"varint,100,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"` // 0 selects the latest version that every founder supports.
 	Endpoints         []string               `protobuf:"bytes,280,rep,name=endpoints,proto3" json:"endpoints,omitempty"`                                             // The members that the operator has named.
+	RequestId         uint64                 `protobuf:"fixed64,281,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                          // If it is not 0, a repetition of the request succeeds if an earlier attempt at this process has created the cluster.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -207,6 +208,13 @@ func (x *InitRequest) GetEndpoints() []string {
 		return x.Endpoints
 	}
 	return nil
+}
+
+func (x *InitRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type GetNodesRequest struct {
@@ -657,11 +665,13 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x121\n" +
 	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineage\x12 \n" +
 	"\vstore_count\x18\x8e\x02 \x01(\rR\n" +
-	"storeCount\"\x98\x01\n" +
+	"storeCount\"\xb8\x01\n" +
 	"\vInitRequest\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12.\n" +
 	"\x13max_cluster_version\x18d \x01(\rR\x11maxClusterVersion\x12\x1d\n" +
-	"\tendpoints\x18\x98\x02 \x03(\tR\tendpoints\"[\n" +
+	"\tendpoints\x18\x98\x02 \x03(\tR\tendpoints\x12\x1e\n" +
+	"\n" +
+	"request_id\x18\x99\x02 \x01(\x06R\trequestId\"[\n" +
 	"\x0fGetNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12-\n" +
 	"\x13is_for_new_replicas\x18\x02 \x01(\bR\x10isForNewReplicas\"D\n" +

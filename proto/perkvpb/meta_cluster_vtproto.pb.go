@@ -69,6 +69,7 @@ func (m *InitRequest) CloneVT() *InitRequest {
 	r := new(InitRequest)
 	r.Settings = m.Settings.CloneVT()
 	r.MaxClusterVersion = m.MaxClusterVersion
+	r.RequestId = m.RequestId
 	if rhs := m.Endpoints; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -318,6 +319,9 @@ func (this *InitRequest) EqualVT(that *InitRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RequestId != that.RequestId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -720,6 +724,14 @@ func (m *InitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc9
 	}
 	if len(m.Endpoints) > 0 {
 		for iNdEx := len(m.Endpoints) - 1; iNdEx >= 0; iNdEx-- {
@@ -1261,6 +1273,9 @@ func (m *InitRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RequestId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1973,6 +1988,16 @@ func (m *InitRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Endpoints = append(m.Endpoints, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 281:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3549,6 +3574,16 @@ func (m *InitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Endpoints = append(m.Endpoints, stringValue)
 			iNdEx = postIndex
+		case 281:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

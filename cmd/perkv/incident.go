@@ -24,7 +24,7 @@ type incidentListCommand struct {
 
 func (c *incidentListCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		status, err := session.GetStatus(ctx)
+		status, err := session.GetConfirmedStatus(ctx)
 		if err != nil {
 			return err
 		}

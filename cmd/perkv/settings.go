@@ -121,7 +121,7 @@ func (c *settingsGetCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		status, err := session.GetStatus(ctx)
+		status, err := session.GetConfirmedStatus(ctx)
 		if err != nil {
 			return err
 		}

@@ -78,7 +78,7 @@ func (c *snapshotHoldCommand) Run(ctx context.Context) error {
 
 // findHold returns nil if the status lists no hold of that name. isComplete reports whether it lists every hold.
 func findHold(ctx context.Context, session *admin.Session, name holdName) (hold *admin.Hold, isComplete bool, err error) {
-	status, err := session.GetStatus(ctx)
+	status, err := session.GetConfirmedStatus(ctx)
 	if err != nil {
 		return nil, false, err
 	}
@@ -95,7 +95,7 @@ type snapshotListCommand struct {
 
 func (c *snapshotListCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		status, err := session.GetStatus(ctx)
+		status, err := session.GetConfirmedStatus(ctx)
 		if err != nil {
 			return err
 		}

@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -102,6 +104,34 @@ func (s *Session) GetStatus(ctx context.Context) (*Status, error) {
 		return nil, err
 	}
 	return ConvertStatus(response), nil
+}
+
+// GetConfirmedStatus is GetStatus for a caller that relies on the holds, the settings or other replicated values. It waits, until ctx
+// ends, for a leader that has ruled out old disks.
+func (s *Session) GetConfirmedStatus(ctx context.Context) (*Status, error) {
+	response, err := s.FetchConfirmedStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.addMemberVersions(ctx, response)
+	return ConvertStatus(response), nil
+}
+
+// FetchConfirmedStatus is GetConfirmedStatus without the conversion.
+func (s *Session) FetchConfirmedStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
+	var response *pb.GetStatusResponse
+	var callErr error
+	err := retry.WaitUntil(ctx, func() error {
+		response = &pb.GetStatusResponse{}
+		if callErr = s.Meta.Call(ctx, transport.MethodGetStatus, &pb.Empty{}, response); callErr != nil && ctx.Err() != nil {
+			return callErr // WaitUntil prefers an earlier failure.
+		} else if callErr == nil && response.IsUnconfirmed {
+			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the stores have not confirmed that the disks of the restarted meta members are "+
+				"current: `perkv status` has the details")
+		}
+		return nil
+	})
+	return response, cmp.Or(err, callErr)
 }
 
 func (s *Session) fetchStatus(ctx context.Context) (*pb.GetStatusResponse, error) {

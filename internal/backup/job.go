@@ -88,7 +88,7 @@ func (o *Options) reportRetry(err error) {
 // loadStatus returns the status of the cluster, and sets the default of Concurrency from it.
 func (o *Options) loadStatus(ctx context.Context, session *admin.Session) (status admin.Status, err error) {
 	err = o.retryStep(ctx, func(ctx context.Context) error {
-		loaded, err := session.GetStatus(ctx)
+		loaded, err := session.GetConfirmedStatus(ctx)
 		if err == nil {
 			status = *loaded
 		}

@@ -35,9 +35,11 @@ type promotionRecord struct {
 
 func (o *Options) fetchStatus(ctx context.Context, session *admin.Session) (*pb.GetStatusResponse, error) {
 	status := &pb.GetStatusResponse{}
-	return status, o.retryStep(ctx, func(ctx context.Context) error {
-		return session.Meta.Call(ctx, transport.MethodGetStatus, &pb.Empty{}, status)
+	err := o.retryStep(ctx, func(ctx context.Context) (err error) {
+		status, err = session.FetchConfirmedStatus(ctx)
+		return err
 	})
+	return status, err
 }
 
 // raisePromotionEpoch records that the cluster of session replaces sourceID, unless it has, and returns the promotion epoch.

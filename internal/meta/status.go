@@ -48,6 +48,7 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	if err := l.waitForDirectory(ctx); err != nil {
 		return err
 	}
+	response.IsUnconfirmed = !l.areVotersConfirmed() // The status cannot wait for that, because it names the stores to start.
 	b := statusBuilder{GetStatusResponse: response, current: l.getState()}
 	b.ClusterId, b.Settings = b.current.Genesis.ClusterId, b.current.GetSettings()
 	b.ClusterVersion = b.current.GetVersion().Encode()

@@ -26,7 +26,7 @@ func (r *reverter) hashTask() (windowHash, spanHash uint64) {
 // adoptRecordedWindow replaces the window with that of the first run of the same task, if there is one. With the same times and another
 // span, the operator may mean that window or a new one, and either guess can undo valid writes.
 func (r *reverter) adoptRecordedWindow(ctx context.Context) (isRecorded bool, err error) {
-	status, err := r.session.GetStatus(ctx)
+	status, err := r.session.GetConfirmedStatus(ctx)
 	if err != nil {
 		return false, err
 	}

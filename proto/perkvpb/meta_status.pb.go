@@ -286,6 +286,7 @@ type GetStatusResponse struct {
 	Backups                   []*BackupRecord        `protobuf:"bytes,310,rep,name=backups,proto3" json:"backups,omitempty"`
 	Restore                   *RestoreRecord         `protobuf:"bytes,311,opt,name=restore,proto3" json:"restore,omitempty"`
 	Lineage                   *Lineage               `protobuf:"bytes,312,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	IsUnconfirmed             bool                   `protobuf:"varint,240,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"` // The members' disks may all be old, so holds, settings and other replicated values may lack acknowledged changes.
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *GetStatusResponse) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *GetStatusResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 type ListRangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
@@ -652,7 +660,7 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
 	"\fis_available\x18< \x01(\bR\visAvailable\x128\n" +
 	"\vterm_starts\x18\x82\x02 \x03(\v2\x16.perkv.cluster.EntryIdR\n" +
-	"termStarts\"\xbe\v\n" +
+	"termStarts\"\xe6\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -687,7 +695,8 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\x0erange_recovery\x18\xf6\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecovery\x126\n" +
 	"\abackups\x18\xb6\x02 \x03(\v2\x1b.perkv.cluster.BackupRecordR\abackups\x127\n" +
 	"\arestore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordR\arestore\x121\n" +
-	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineage\"F\n" +
+	"\alineage\x18\xb8\x02 \x01(\v2\x16.perkv.cluster.LineageR\alineage\x12&\n" +
+	"\x0eis_unconfirmed\x18\xf0\x01 \x01(\bR\risUnconfirmed\"F\n" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"H\n" +

@@ -105,6 +105,7 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.RangeRecovery = m.RangeRecovery.CloneVT()
 	r.Restore = m.Restore.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
+	r.IsUnconfirmed = m.IsUnconfirmed
 	if rhs := m.MetaMembers; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -489,6 +490,9 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 		}
 	}
 	if this.OutcomeSafePoint != that.OutcomeSafePoint {
+		return false
+	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
 		return false
 	}
 	if !this.Epochs.EqualVT(that.Epochs) {
@@ -948,6 +952,18 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xaa
+	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.OutcomeSafePoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeSafePoint))
@@ -1426,6 +1442,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	}
 	if m.OutcomeSafePoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeSafePoint))
+	}
+	if m.IsUnconfirmed {
+		n += 3
 	}
 	if m.Epochs != nil {
 		l = m.Epochs.SizeVT()
@@ -2715,6 +2734,26 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		case 245:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
@@ -4383,6 +4422,26 @@ func (m *GetStatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		case 245:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/perkv/perkv/client"
 	pb "github.com/perkv/perkv/proto/gateway"
@@ -23,6 +24,7 @@ func (s *service) ExecuteCalls(ctx context.Context, request *pb.ExecuteCallsRequ
 	}
 	results := make([]*pb.CallResult, len(request.Calls))
 	var calls sync.WaitGroup
+	var releasedSize atomic.Int64
 	for index, call := range request.Calls {
 		ctx, charge := s.startReads(ctx)
 		calls.Go(func() {
@@ -30,11 +32,17 @@ func (s *service) ExecuteCalls(ctx context.Context, request *pb.ExecuteCallsRequ
 			if err != nil {
 				charge.Release()
 				result.Response = newErrorResult(err)
+			} else { // The slowest call may wait for an outage of its range. Only an error has no charge of its own.
+				s.requestBudget.Release(requestOverhead)
+				releasedSize.Add(requestOverhead)
 			}
 			results[index] = result
 		})
 	}
 	calls.Wait()
+	charge := ctx.Value(requestChargeKey{}).(*requestCharge)
+	charge.chargedSize -= releasedSize.Load()
+	charge.callOverhead -= releasedSize.Load()
 	response := &pb.ExecuteCallsResponse{Results: results}
 	s.limitCallsResponse(ctx, response)
 	return response, nil

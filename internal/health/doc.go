@@ -7,5 +7,5 @@
 // Invariants:
 //  1. Every comparison is relative to other nodes, so a delay that affects all nodes makes none of them slow.
 //  2. The measurements of one node cannot make another node slow.
-//  3. Of three or more nodes, a verdict is added only while fewer than half would avoid leadership.
+//  3. Of three or more nodes, a verdict is added only while fewer than half would avoid leadership, apart from Tracker.HasOneLeader.
 package health

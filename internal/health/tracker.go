@@ -57,6 +57,14 @@ type Verdict struct {
 	IsPersistent bool
 	// LeaderReduction is the fraction of its share of the leaders that the node must not have, from 0 to 1.
 	LeaderReduction float64
+	// RecentExcess is the excess of a node that is an outlier, or just was, whatever its State: the number of slow nodes is limited.
+	RecentExcess time.Duration
+}
+
+// IsBetterThan reports whether the node is not avoided, and much faster than the one with the verdict slow. Two trackers that disagree on which
+// of two similar outliers is slow thus prefer neither.
+func (v Verdict) IsBetterThan(slow Verdict) bool {
+	return !v.IsAvoided() && similarityFactor*v.RecentExcess < slow.Excess
 }
 
 // IsAvoided reports whether other nodes should lead, and be queried, in place of the node.
@@ -70,6 +78,9 @@ func (v Verdict) IsConclusive() bool {
 // Tracker derives verdicts from successive measurements. The zero value is ready for use. It is not safe for
 // concurrent use.
 type Tracker struct {
+	// HasOneLeader means that one node takes the whole load anyway, so that all others may be slow if their excess is severe.
+	HasOneLeader bool
+
 	updateTime time.Time
 	histories  map[kv.NodeID]*history
 }
@@ -78,6 +89,8 @@ type Tracker struct {
 type history struct {
 	seenTime time.Time     // Of the last update that measured the node.
 	evidence time.Duration // From 0 to confirmationDelay. It grows while the node is an outlier, and otherwise shrinks.
+
+	recentExcess time.Duration // The last one, until evidence is 0 and the node is no outlier.
 
 	isSlow       bool
 	outlier      Outlier
@@ -126,7 +139,7 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 		h, outlier := t.histories[nodeID], outliers[nodeID]
 		if loadExcess := findLoadExcess(running, h, now); !h.isAvoided(now) && outlier.Excess <= similarityFactor*loadExcess {
 			h.toleratedExcess, h.toleranceEndTime = similarityFactor*loadExcess, now.Add(relapseMemory)
-		} else if h.isAvoided(now) || admitVerdict(running, outlier, now) {
+		} else if h.isAvoided(now) || t.admitVerdict(running, outlier, now) {
 			h.markSlow(outlier, now)
 		}
 	}
@@ -135,7 +148,7 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 	for _, node := range measurements.Nodes {
 		h := t.histories[node.ID]
 		verdict := h.getVerdict(now)
-		verdict.LeaderReduction = max(verdict.LeaderReduction, h.overloadReduction)
+		verdict.LeaderReduction, verdict.RecentExcess = max(verdict.LeaderReduction, h.overloadReduction), h.recentExcess
 		verdicts[node.ID] = verdict
 	}
 	return verdicts
@@ -162,11 +175,13 @@ func findLoadExcess(running []*history, successor *history, now time.Time) (exce
 
 // admitVerdict reports whether one more of running may avoid leadership for outlier. At the limit of invariant 3 or of
 // jitterNodeDivisor, it ends the verdict of a node that has recovered, or else of one whose excess is much smaller.
-func admitVerdict(running []*history, outlier Outlier, now time.Time) bool {
+func (t *Tracker) admitVerdict(running []*history, outlier Outlier, now time.Time) bool {
 	avoided := slices.DeleteFunc(slices.Clone(running), func(h *history) bool { return !h.isAvoided(now) })
 	maxCount := (len(running) - 1) / 2
 	if outlier.Cause == CauseJitter {
 		maxCount = len(running) / jitterNodeDivisor
+	} else if t.HasOneLeader && outlier.Excess >= severeExcess {
+		maxCount = len(running) - 1
 	}
 	if len(avoided) < max(maxCount, 1) {
 		return true
@@ -200,6 +215,9 @@ func (h *history) recordMeasurement(outlier Outlier, elapsed time.Duration, now 
 		elapsed /= 2
 	}
 	h.seenTime, h.evidence = now, min(max(h.evidence+elapsed, 0), confirmationDelay)
+	if outlier.Excess > 0 || h.evidence == 0 {
+		h.recentExcess = outlier.Excess
+	}
 	if h.isSlow && h.evidence == 0 {
 		h.isSlow, h.holdEndTime = false, now.Add(minHoldDuration<<h.relapseCount)
 	}

@@ -29,6 +29,8 @@ const (
 	// healthQueryTimeout bounds the time for which a member that is down delays an update of the verdicts.
 	healthQueryTimeout     = 500 * time.Millisecond
 	followerHealthInterval = 3 * healthInterval
+	// minSlowTermDuration lets each term serve, even if the verdicts of the members contradict each other.
+	minSlowTermDuration = 3 * time.Second
 )
 
 // memberHealth is safe for concurrent use.
@@ -125,6 +127,7 @@ func (h *memberHealth) recordProbe(nodeID kv.NodeID, roundTrip time.Duration, er
 
 // runMemberHealth keeps the verdicts on the members current, and makes this member yield while it is a slow leader.
 func (m *member) runMemberHealth(ctx context.Context) {
+	m.memberHealth.tracker.HasOneLeader = true
 	for interval := healthInterval; retry.Sleep(ctx, interval) == nil; {
 		m.memberHealth.updateVerdicts(m.collectMemberMeasurements(ctx), m.server.logger)
 		interval = followerHealthInterval
@@ -175,15 +178,15 @@ func (m *member) collectMemberMeasurements(ctx context.Context) (measurements he
 	return measurements
 }
 
-// yieldIfSlow transfers the leadership if this member is slow, and another can lead that is not avoided.
+// yieldIfSlow transfers the leadership if this member is slow, and a much faster one can lead.
 func (l *leader) yieldIfSlow(ctx context.Context) {
 	current, verdicts := l.getState(), l.memberHealth.getVerdicts()
-	if !verdicts[l.nodeID].IsConclusive() { // A transfer pauses every timestamp.
+	if !verdicts[l.nodeID].IsConclusive() || time.Since(l.startTime) < minSlowTermDuration { // A transfer pauses every timestamp.
 		return
 	}
 	for _, nodeID := range directory.ListNodes(current.Membership.Voters) {
 		verdict, isRunning := verdicts[nodeID]
-		if isRunning && !verdict.IsAvoided() && !current.IsInMaintenance(nodeID) && l.transferOracle(ctx, nodeID) {
+		if isRunning && verdict.IsBetterThan(verdicts[l.nodeID]) && !current.IsInMaintenance(nodeID) && l.transferOracle(ctx, nodeID) {
 			l.server.logger.Warn("transferred the meta leadership, because this member is slow", "successor_id", nodeID)
 			return
 		}

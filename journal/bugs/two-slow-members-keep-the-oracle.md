@@ -1,0 +1,11 @@
+# The oracle stayed on one of two slow members, or alternated between them
+
+- **Found by:** a model-run tester, on real processes.
+- **Symptom:** two of three meta members had a delay of 50 ms. They transferred the leadership to each other every 0.8 s, and nothing committed for 30 s. If both were cut off from the stores instead, one kept it, and nothing
+  committed until the partition ended. The third member was healthy.
+- **Cause:** at most a minority could be slow, so one of the two counted as healthy. Each member keeps its own verdicts, and two could disagree on which.
+- **Fix:** that limit protects the stores' capacity, but one member leads anyway. All members but one can now be slow if their excess is 25 ms or more. For a smaller one, the successor must have less than half of the
+  leader's excess, whether or not it counts as slow. A term lasts 3 s before its leader yields.
+- **What failed:** the rule for the successor alone. In 2 of 5 runs the verdicts agreed, and the leader was the member that counted as healthy.
+- **Cost:** a slow member that wins an election leads for 3 s.
+- **Tests:** `TestTwoSlowMembersDoNotExchangeTheOracle` and `TestOracleLeavesTwoMembersThatReachNoStore`. Both failed without the fix.

@@ -169,6 +169,7 @@ func (f *Feed) fetchTimestamp(ctx context.Context) (kv.Timestamp, error) {
 // deliverInterval delivers the changes in (afterTS, untilTS], and returns the bytes that it has read. After an
 // *overflowError it has delivered nothing. isFinal reports that the consumer has selected untilTS.
 func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, isFinal bool, deliver func(Batch) error) (int64, error) {
+	f.config.Monitor.intervalEndTS.Store(untilTS)
 	sorter := newSorter(f.config, untilTS)
 	defer sorter.closeFile()
 	if err := f.ReadInterval(ctx, afterTS, untilTS, sorter.addBlock); err != nil {

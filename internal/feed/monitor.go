@@ -25,10 +25,11 @@ var errNoResponse = errors.New("no response")
 
 // Monitor shows the state of one feed to other goroutines, and ends the feed once no retry can succeed.
 type Monitor struct {
-	consumerName string
-	started      chan struct{} // Closed once Watch has set afterTS.
-	afterTS      kv.Timestamp
-	sortedSize   atomic.Int64
+	consumerName  string
+	started       chan struct{} // Closed once Watch has set afterTS.
+	afterTS       kv.Timestamp
+	sortedSize    atomic.Int64
+	intervalEndTS atomic.Uint64
 
 	mutex        sync.Mutex
 	meta         *metaclient.Client
@@ -191,6 +192,9 @@ func (m *Monitor) GetFirstCursor() kv.Timestamp { return m.afterTS }
 
 // GetSortedSize returns the bytes that the feed keeps in memory besides its batch.
 func (m *Monitor) GetSortedSize() int64 { return m.sortedSize.Load() }
+
+// GetIntervalEnd returns the end of the interval that the feed is reading or delivering, or 0 before the first.
+func (m *Monitor) GetIntervalEnd() kv.Timestamp { return m.intervalEndTS.Load() }
 
 func (m *Monitor) recordStart(afterTS kv.Timestamp) {
 	select {

@@ -3,9 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/feed"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -48,7 +50,26 @@ func (s *service) openFeed(ctx context.Context, request *pb.WatchRequest) (*chan
 		return nil, err
 	}
 	position.options.ClusterID = cmp.Or(position.options.ClusterID, database.GetClusterID())
-	return s.feeds.takeFeed(database, position)
+	taken, hasBacklog := s.feeds.takeParkedFeed(position, false)
+	if taken == nil && hasBacklog && s.isCursorValid(ctx, database, position) {
+		taken, _ = s.feeds.takeParkedFeed(position, true)
+	}
+	if taken != nil {
+		return taken, nil
+	}
+	return s.feeds.startFeed(database, position)
+}
+
+// isCursorValid reports whether the cluster would accept a new feed at position, which a feed that moves there never asks. It reads the
+// empty interval at the cursor.
+func (s *service) isCursorValid(ctx context.Context, database *client.Client, position feedPosition) bool {
+	ctx, cancel := context.WithTimeout(feed.WithMonitor(ctx, feed.NewMonitor(position.holdName)), s.config.RequestTimeout/2)
+	defer cancel()
+	position.options.Until = position.options.After
+	for _, err := range database.WatchChanges(ctx, []byte(position.startKey), []byte(position.endKey), position.options) {
+		return err == nil
+	}
+	return false
 }
 
 // WatchPage continues the feed of the previous call if this gateway still has it, which saves sorting a backlog again.
@@ -67,6 +88,9 @@ func (s *service) WatchPage(ctx context.Context, request *pb.WatchRequest) (*pb.
 		s.feeds.closeFeed(feed)
 	} else {
 		s.feeds.parkFeed(feed, s.config.IdleTimeout)
+	}
+	if errors.Is(err, errFeedBehindCursor) { // Each repetition has closed a parked feed.
+		return s.WatchPage(ctx, request)
 	}
 	return page, err
 }

@@ -17,6 +17,7 @@ import (
 const (
 	// maxChangePageSize is below the message size that gRPC libraries accept by default. Only a single change exceeds it.
 	maxChangePageSize = 3 << 20
+	minBacklogSize    = 1 << 20
 	changeOverhead    = 32 // It bounds the tags, the lengths and the timestamp of an encoded pb.Change.
 )
 
@@ -37,6 +38,7 @@ type changeFeed struct {
 	idleTimer *time.Timer // Set while the feed is parked.
 
 	batch       client.ChangeBatch // The part of the last batch that has not been sent.
+	seekTS      client.Timestamp   // Other feeds have sent the changes up to it.
 	hasBatch    bool               // The loop body of that batch has not ended.
 	isPageDue   bool               // The last message of that batch has not been sent.
 	isSkipDue   bool               // The changes of the first request's skip_count have not arrived yet.
@@ -115,23 +117,38 @@ func (f *changeFeed) failStart(ctx context.Context) error {
 	return fmt.Errorf("%w: the feed has not resolved its first timestamp: %w", client.ErrUnavailable, cmp.Or(f.monitor.CheckProgress(), ctx.Err()))
 }
 
+// errFeedBehindCursor reports the failure of a feed that has not reached the cursor to which it was moved. GC may have passed only its own cursor.
+var errFeedBehindCursor = fmt.Errorf("%w: the gateway's backlog from an earlier cursor has failed: repeat the request", client.ErrUnavailable)
+
+// takeFailure returns the error that has ended the goroutine.
+func (f *changeFeed) takeFailure() error {
+	f.hasFailed = true
+	if f.batch.ResolvedTS < f.seekTS {
+		return errFeedBehindCursor
+	}
+	return f.failure
+}
+
 // awaitBatch returns nil once isPageDue is set, or ctx has ended.
-func (f *changeFeed) awaitBatch(ctx context.Context) (err error) {
-	if f.isPageDue {
-		return nil
+func (f *changeFeed) awaitBatch(ctx context.Context) error {
+	for !f.isPageDue || f.batch.ResolvedTS <= f.seekTS {
+		if f.hasBatch {
+			f.hasBatch, f.isPageDue, f.batch.Changes = false, false, nil
+			f.processed <- struct{}{}
+		}
+		select {
+		case f.batch = <-f.batches:
+			f.hasBatch, f.isPageDue = true, true
+		case <-f.failed:
+			return f.takeFailure()
+		case <-ctx.Done():
+			return nil
+		}
 	}
-	if f.hasBatch {
-		f.hasBatch = false
-		f.processed <- struct{}{}
+	for len(f.batch.Changes) > 0 && f.batch.Changes[0].CommitTS <= f.seekTS {
+		f.batch.Changes = f.batch.Changes[1:]
 	}
-	select {
-	case f.batch = <-f.batches:
-		f.hasBatch, f.isPageDue = true, true
-		err = f.skipChanges()
-	case <-f.failed:
-		err = f.failure
-	case <-ctx.Done():
-	}
+	err := f.skipChanges()
 	f.hasFailed = err != nil
 	return err
 }
@@ -141,8 +158,7 @@ func (f *changeFeed) awaitBatchWithHold(ctx context.Context, holdTTL time.Durati
 	select {
 	case <-f.monitor.GetStartChannel(): // An invalid request must not move the hold.
 	case <-f.failed:
-		f.hasFailed = true
-		return f.failure
+		return f.takeFailure()
 	case <-ctx.Done():
 		return f.failStart(ctx)
 	}
@@ -178,11 +194,29 @@ func (f *changeFeed) seekPosition(position feedPosition) bool {
 	}
 	changes, sentCount := f.batch.Changes, int(position.skipCount)-int(f.position.skipCount)
 	if !f.position.hasSameConsumer(position) || f.position.options != position.options || f.position.skipCount == 0 ||
-		sentCount < 0 || sentCount >= len(changes) || changes[sentCount].CommitTS != changes[0].CommitTS {
+		f.isSkipDue || sentCount < 0 || sentCount >= len(changes) || changes[sentCount].CommitTS != changes[0].CommitTS {
 		return false
 	}
 	f.position, f.batch.Changes = position, changes[sentCount:]
 	return true
+}
+
+// hasBacklog reports whether a new feed at the position of f would repeat much work: f has sorted many changes, or its last call has ended
+// during a read.
+func (f *changeFeed) hasBacklog() bool {
+	return !f.hasBatch || f.monitor.GetSortedSize() >= minBacklogSize
+}
+
+// hasBacklogAt reports whether position lies ahead of f, within its backlog.
+func (f *changeFeed) hasBacklogAt(position feedPosition) bool {
+	current, requested := f.position.options, position.options
+	return f.hasBacklog() && f.position.hasSameConsumer(position) && current.Until == requested.Until &&
+		current.After != 0 && current.After < requested.After && uint64(requested.After) < f.monitor.GetIntervalEnd()
+}
+
+// seekInBacklog moves f to position, for which hasBacklogAt holds. The next awaitBatch drops the changes before it.
+func (f *changeFeed) seekInBacklog(position feedPosition) {
+	f.position, f.seekTS, f.isSkipDue, f.hasResolved = position, position.options.After, position.skipCount > 0, false
 }
 
 // skipChanges drops the part of the first commit that the caller has received from another feed.

@@ -28,18 +28,38 @@ type feedTable struct {
 	isClosed bool
 }
 
-// takeFeed returns a parked feed that is at position, or else a new one.
-func (t *feedTable) takeFeed(database *client.Client, position feedPosition) (*changeFeed, error) {
+// takeParkedFeed returns a parked feed that is at position, or nil. If isCursorValid, it can also move one within its backlog.
+// hasBacklog reports whether that would succeed.
+func (t *feedTable) takeParkedFeed(position feedPosition, isCursorValid bool) (taken *changeFeed, hasBacklog bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if index := slices.IndexFunc(t.parked, func(feed *changeFeed) bool { return feed.seekPosition(position) }); index >= 0 {
-		feed := t.parked[index]
-		t.unparkFeed(feed)
-		feed.monitor.EndIdlePeriod()
-		return feed, nil
+	var nearest *changeFeed
+	for _, feed := range t.parked {
+		if feed.seekPosition(position) {
+			taken = feed
+			break
+		}
+		if feed.hasBacklogAt(position) && (nearest == nil || feed.position.options.After > nearest.position.options.After) {
+			nearest = feed
+		}
 	}
+	if taken == nil && nearest != nil && isCursorValid {
+		taken = nearest
+		taken.seekInBacklog(position)
+	}
+	if taken != nil {
+		t.unparkFeed(taken)
+		taken.monitor.EndIdlePeriod()
+	}
+	return taken, nearest != nil
+}
+
+// startFeed returns a new feed at position. In a full table, it displaces the least recently used parked feed, if possible one without a backlog.
+func (t *feedTable) startFeed(database *client.Client, position feedPosition) (*changeFeed, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if len(t.open) == maxFeedCount && len(t.parked) > 0 {
-		t.removeFeed(t.parked[0])
+		t.removeFeed(t.parked[max(slices.IndexFunc(t.parked, func(feed *changeFeed) bool { return !feed.hasBacklog() }), 0)])
 	}
 	switch {
 	case t.isClosed:

@@ -22,6 +22,14 @@
 - **Still open:** a loss that leaves those keys unchanged (`TestLossBeforeRewritesOfEqualValuesCausesAGap`, an expected failure), or of commits that only a base has. The same holds beyond the 4,096 newest of those keys, or about 200
   across a restart of the uploader, and for a store of 469ac2b4, which shows no term. Any bounded sample has such a remainder: only a comparison of all changes since an unknown image has none, and GC may have passed them. The fault needs old disks on
   every holder of a commit, which the fault model excludes.
-- **Cost:** one read of up to 8 keys for each poll that has changes, up to 5 keys for each change of a leader, 8 bytes for each range and poll, and up to 48 KiB in the end record.
+- **Cost:** one read of up to 8 keys for each poll that has changes, up to 5 keys for each change of a leader, 8 bytes for each range and poll, and up to 48 KiB in the end record. Selecting the keys takes 9 ms for a batch of 10,000 changes
+  in 1,024 ranges (`BenchmarkAddChangesOf1024Ranges`). The lag shows no cost beyond its noise, in alternating runs of `scripts/bench-backup.sh BINARY backup --wallet-count 20000 --warmup 1s --duration 8s --rate 1000` on three busy cores. No higher rate was measured.
+
+  | Build | Median lag, s | Highest lag, s | CPU time of the uploader, s |
+  | --- | --- | --- | --- |
+  | 469ac2b4, without a check | 1.02, 1.69, 1.35 | 1.73, 1.95, 2.18 | 0.3, 0.4, 0.3 |
+  | The first version | 1.32, 1.20, 1.47 | 2.23, 2.09, 2.49 | 0.4, 0.4, 0.3 |
+  | With each range | 1.28, 1.34, 1.71 | 1.76, 1.92, 2.03 | 0.5, 0.5, 0.4 |
+
 - **Test:** `TestStoresThatReturnToAnImageCauseAGapAndANewBase`, `TestLossThatLeavesTheNewestKeysUnchangedCausesAGap`. `TestOutdatedEndRecordCausesNoGap`, `TestNewLeaderAfterGCHasPassedADeletedRowCausesNoGap` and
   `TestLastWritesMarkExactlyTheReplacedChangesUnderChangingRanges` check for false gaps.

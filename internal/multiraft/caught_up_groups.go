@@ -16,6 +16,7 @@ import (
 //
 // Invariant: the recorded position covers the entries and the term with which each listed replica has reached the floors that followed
 // its promises, and every message from or to a listed peer. A disk that has reached that position has lost nothing that they share.
+// No message passes a fence, so the lists of an earlier record, even of an earlier process, hold for the peers that are still fenced.
 
 // addCaughtUpGroups sets the two lists of record. It reports whether they need a sync, because they differ from those of previous.
 func (f *fencer) addCaughtUpGroups(state *checkState, record, previous *pb.FenceRecord) (needsSync bool) {
@@ -24,10 +25,17 @@ func (f *fencer) addCaughtUpGroups(state *checkState, record, previous *pb.Fence
 	if len(nodeIDs) == 0 || state.hasOnlySmallGroups || !h.areVotersRecorded() {
 		return false
 	}
+	stored := f.response.Load().Record
+	keptIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID kv.NodeID) bool {
+		return h.config.Resumption != nil || !slices.Contains(stored.GetFencedAwaitedNodeIds(), nodeID) // A resumed disk is below its position.
+	})
 	h.groupMutex.RLock()
 	for groupID, g := range h.groups {
 		if g.hasCaughtUpBesideAwaitedVoter() {
 			record.CaughtUpGroupIds = append(record.CaughtUpGroupIds, groupID)
+		} else if _, isStored := slices.BinarySearch(stored.GetCaughtUpGroupIds(), groupID); isStored && g.needsStoredException(keptIDs) {
+			// The group has not caught up without the other peers of nodeIDs.
+			record.CaughtUpGroupIds, nodeIDs = append(record.CaughtUpGroupIds, groupID), keptIDs
 		}
 	}
 	h.groupMutex.RUnlock()
@@ -36,7 +44,19 @@ func (f *fencer) addCaughtUpGroups(state *checkState, record, previous *pb.Fence
 	}
 	slices.Sort(record.CaughtUpGroupIds)
 	record.FencedAwaitedNodeIds = nodeIDs
-	return !slices.Equal(record.CaughtUpGroupIds, previous.GetCaughtUpGroupIds()) || !slices.Equal(nodeIDs, previous.GetFencedAwaitedNodeIds())
+	return h.isStarted.Load() && // Until then, the lists are part of the stored ones.
+		(!slices.Equal(record.CaughtUpGroupIds, previous.GetCaughtUpGroupIds()) || !slices.Equal(nodeIDs, previous.GetFencedAwaitedNodeIds()))
+}
+
+// needsStoredException reports whether the replica has an intact log, and may share a large group with one of nodeIDs.
+// Any goroutine may call it.
+func (g *Group) needsStoredException(nodeIDs []kv.NodeID) bool {
+	voters := g.view.Load().voters
+	if voters.isUnknown() {
+		return len(nodeIDs) > 0 && !g.host.isRecovered.Load()
+	}
+	return !g.isRestoring.Load() && isLargeMembership(voters.membership) &&
+		slices.ContainsFunc(nodeIDs, func(nodeID kv.NodeID) bool { return kv.FindReplica(voters.membership, nodeID) != 0 })
 }
 
 // hasCaughtUpBesideAwaitedVoter reports whether the replica of a large group has its promises, and has reached the floors and the terms

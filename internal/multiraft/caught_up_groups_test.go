@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,4 +47,33 @@ func TestSecondCrashWaitsForTheAbsentHolderUnlessTheLeaderHadCaughtUp(t *testing
 			})
 		})
 	}
+}
+
+// Node 1 catches up without node 3, and then crashes with node 2. It cannot catch up without both.
+func TestRecordKeepsCaughtUpGroupsOnlyForThePeersThatStayFenced(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.bootstrapGroup(1, c.listNodeIDs()...)
+		c.nodes[1].fenceRecord.Store(&pb.FenceRecord{})
+		c.nodes[1].recordedPosition.Store(&pb.LogPosition{})
+		checkLists := func(groupIDs []uint64, nodeIDs []kv.NodeID) {
+			t.Helper()
+			time.Sleep(5 * time.Second)
+			if record := c.nodes[1].fenceRecord.Load(); !slices.Equal(record.CaughtUpGroupIds, groupIDs) ||
+				!slices.Equal(record.FencedAwaitedNodeIds, nodeIDs) {
+				t.Fatalf("record={%v}: expected caught_up_group_ids=%v fenced_awaited_node_ids=%v", record, groupIDs, nodeIDs)
+			}
+		}
+		for _, peerID := range []kv.NodeID{3, 2, 2} {
+			c.nodes[1].crash(simnet.CrashSilently)
+			c.nodes[peerID].crash(simnet.CrashSilently)
+			c.startNodes(1)
+			checkLists([]uint64{1}, []kv.NodeID{3})
+		}
+		c.startNodes(3)
+		time.Sleep(5 * time.Second)
+		if record := c.nodes[1].fenceRecord.Load(); slices.Contains(record.FencedAwaitedNodeIds, 3) {
+			t.Fatalf("record={%v}: expected no exception for node_id=3, which has returned", record)
+		}
+	})
 }

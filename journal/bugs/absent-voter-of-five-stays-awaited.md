@@ -9,9 +9,12 @@
   again. It only omits D from `awaits_voter` in those groups, as it would if its fence had made D's response unnecessary.
 - **Rejected:** ending the comparison, or requiring D for each range separately. An old disk may lack whole replicas, which only D's response could name, and every rule reads the set of required peers. One flag for all groups
   would also cover a replica that a forgotten split creates just after the flag is saved.
-- **Limits:** A must have started after the finalization. It needs about 1 s to fence D and to save the list. Each start clears the list, since it may await further peers, so a crash within that second still waits.
-- **Open:** a model-run tester showed that the list stays empty for as long as the store of the second crash is down, because it needs that promise. Any restart of A meanwhile brings the wait back.
-  Keeping the lists for the peers that are still fenced and awaited is untried. `TestSecondStartKeepsTheCaughtUpGroups` is the expected failure.
+- **Limits:** A must have started after the finalization. It needs about 1 s to fence D and to save the list. A crash within that second still waits.
+- **A further start:** at first each start cleared the lists. A model-run tester showed that they then stayed empty while B was down, because A needs B's promise, so any restart of A brought the wait back. A record now keeps the stored groups for the
+  peers that are still fenced and awaited: no message has passed between them since. A disk that has resumed below its recorded position keeps none.
+  - The lists mean every group with every peer. While a kept group has not caught up again, they therefore name no further peer, such as B. A crash of A with a third store then waits for B.
+  - Preferring the new lists whenever one group has caught up was rejected: with more than five stores, some range always has.
+  - Tests: `TestSecondStartKeepsTheCaughtUpGroups` was an expected failure. `TestRecordKeepsCaughtUpGroupsOnlyForThePeersThatStayFenced` checks that B is not listed. `range-second-crash` has the further start in half of its seeds.
 - **Test:** `TestTwoStoresRestartBesideOneThatOneOfThemStillAwaits` was an expected failure. `TestSecondCrashWaitsForTheAbsentHolderUnlessTheLeaderHadCaughtUp` loses a commit if the list ignores the floors. The search has the new kind
   `range-second-crash`, which missed that planted bug in 150 seeds. The exhaustive model lacks the rule.
 - **Cost:** while a store awaits a fenced peer, it checks its groups ten times a second, and its record has 1 to 3 bytes for each large group that they share.

@@ -57,5 +57,10 @@ func runSecondCrash(r *run) {
 	}
 	s.links.setFaults(excludeHosts(stores, absent...), excludeHosts(stores, absent...), linkFault{})
 	s.startNodes(s.listOthers()...)
+	if s.drawBool(0.5) { // The first suspect records its caught-up groups again, while it awaits the second one too.
+		s.startNodes(first)
+		s.sleep(s.drawMilliseconds(5, 700, 2500))
+		s.crashNodes(first)
+	}
 	s.runRestartSteps()
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -89,21 +88,17 @@ func TestTwoStoresRestartBesideOneThatOneOfThemStillAwaits(t *testing.T) {
 func TestSecondStartKeepsTheCaughtUpGroups(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "each start clears the list of caught-up groups", func() (violation error) {
-		runWithFiveReplicas(t, func(s *scenario.Scenario) {
-			stores, _ := restartBesideAnAbsentStore(s)
-			time.Sleep(5 * time.Second)
-			cutPowerOfNodes(stores[:2]...)
-			s.Require(stores[0].Start())
-			time.Sleep(30 * time.Second)
-			s.Require(stores[0].Stop())
-			s.Require(stores[0].Start())
-			s.RestartNodes(stores[1])
-			violation = s.WriteValues(s.WithTimeout(30*time.Second), "new", "a")
-			s.Require(stores[4].Start())
-			s.SetValues("new", "a")
-		})
-		return violation
+	runWithFiveReplicas(t, func(s *scenario.Scenario) {
+		stores, _ := restartBesideAnAbsentStore(s)
+		time.Sleep(5 * time.Second)
+		cutPowerOfNodes(stores[:2]...)
+		s.Require(stores[0].Start())
+		time.Sleep(30 * time.Second)
+		s.Require(stores[0].Stop())
+		s.Require(stores[0].Start())
+		s.RestartNodes(stores[1])
+		s.Require(s.WriteValues(s.WithTimeout(30*time.Second), "new", "a"))
+		s.Require(stores[4].Start())
 	})
 }
 

@@ -94,4 +94,5 @@ func (s *simulation) fillSmallDisk(ctx context.Context, n *testcluster.Node) {
 		foreignSize += status.Stores[index].Statistics.AvailableBytes - criticalAvailableSize
 		n.SetForeignSize(foreignSize)
 	}
+	time.Sleep(time.Second) // Its leader stops sending entries.
 }

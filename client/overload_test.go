@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -127,6 +128,16 @@ func TestCallsToAnUnavailableRangeDoNotFillTheLimit(t *testing.T) {
 			if snapshot, err := f.client.OpenSnapshot(ctx); err == nil {
 				defer snapshot.Close()
 				_, _, _ = snapshot.GetValue(ctx, []byte("a"))
+			}
+		},
+		"bulk read": func(f *fixture, ctx context.Context) {
+			var keys [][]byte
+			for index := range 300 {
+				keys = append(keys, fmt.Append(nil, "a", index))
+			}
+			if snapshot, err := f.client.OpenSnapshot(ctx); err == nil {
+				defer snapshot.Close()
+				_, _ = snapshot.GetValues(ctx, keys)
 			}
 		},
 	} {

@@ -64,8 +64,8 @@ func IsTransient(err error) bool {
 	return false
 }
 
-// isSheddable reports whether the call starts new work. Calls that finish work, and bulk reads, which the stores
-// already throttle, retry without a budget. So do dry runs, whose batches a store has admitted.
+// isSheddable reports whether the call starts new work. Calls that finish work retry without a budget. So do dry runs, whose batches a
+// store has admitted, and rejected bulk reads, which the stores already throttle.
 func (c *Call) isSheddable() bool {
 	switch c.Method {
 	case transport.MethodGet, transport.MethodScan, transport.MethodPrewrite, transport.MethodReserveKeys:
@@ -156,7 +156,8 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 			if hasWaited {
 				next.Delay = backoff.DrawDelay()
 			}
-			if !call.isSheddable() {
+			// No store throttles a bulk read of an unavailable range, so it waits outside the client's limit, like any other read.
+			if isDelayedRead := next.IsRead && coded.Code != pb.Code_CODE_OVERLOADED; !call.isSheddable() && !isDelayedRead {
 				_ = retry.Sleep(ctx, next.Delay) // The end of ctx is reported below.
 			} else if err := gate.AdmitRetry(ctx, next); err != nil {
 				return err

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
-	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -129,19 +127,7 @@ func TestLeadersLeaveAStoreWithJitter(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
 		store := s.FindLeader(createBalancedRanges(s, 10)[0])
-		const heartbeatMethod = transport.FirstRaftMethod + 1
-		var mutex sync.Mutex
-		heartbeatCounts := map[string]int{}
-		s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) (action simnet.Action) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if from == store.Name && frame.Method == heartbeatMethod {
-				if heartbeatCounts[to]++; heartbeatCounts[to]%6 == 0 {
-					action.Delay = 18 * time.Millisecond
-				}
-			}
-			return action
-		})
+		delayHeartbeats(s, store, 6, 18*time.Millisecond)
 		time.Sleep(25 * time.Second)
 		status, err := s.GetStatus(s.Context)
 		s.Require(err)

@@ -98,7 +98,7 @@ type Signals struct {
 func NewLimiter(signals Signals) *Limiter {
 	l := &Limiter{signals: signals, closed: make(chan struct{}), limitRequests: make(chan struct{}, 1)}
 	l.rejectionDelay.countGoroutines = runtime.NumGoroutine
-	l.applyState(&controlState{})
+	l.applyState(&controlState{warmUpTime: warmUpDuration})
 	l.lastProgress = l.readProgress()
 	return l
 }

@@ -31,7 +31,36 @@ func (f *follower) isBetterSuccessor(other *follower) bool {
 	if isSlow := f.peer.latency.isSlow.Load(); isSlow != other.peer.latency.isSlow.Load() {
 		return !isSlow
 	}
+	if f.group.host.isResigning.Load() && f.acceptsExtraLeaders() && other.acceptsExtraLeaders() {
+		if share, otherShare := f.peer.getLeaderShare(), other.peer.getLeaderShare(); share != otherShare {
+			return share < otherShare
+		}
+	}
 	return f.match+f.getDeferredCount() > other.match+other.getDeferredCount()
+}
+
+// acceptsExtraLeaders is false for a follower whose node may lead few groups because of a fault.
+func (f *follower) acceptsExtraLeaders() bool {
+	return f.isCaughtUp() && !f.peer.isCatchingUp.Load() && !f.peer.isDisconnected.Load() && f.peer.getDiskState() < DiskFull
+}
+
+// getLeaderShare returns the fraction of the groups shared with p that p leads. A resigning node equalizes it, because a peer that has
+// just restarted leads nothing: with half of this node's groups, the other peer of three would lead three quarters of all.
+func (p *peer) getLeaderShare() float64 {
+	return float64(p.leaderCount.Load()) / float64(max(p.groupCount.Load(), 1))
+}
+
+// countPeerLeaders sets the leaderCount of each peer.
+func (h *Host) countPeerLeaders() {
+	leaderCounts := map[kv.NodeID]int32{}
+	h.groupMutex.RLock()
+	for _, g := range h.groups {
+		leaderCounts[g.GetLeadership().LeaderNodeID]++
+	}
+	h.groupMutex.RUnlock()
+	for _, p := range h.listPeers() {
+		p.leaderCount.Store(leaderCounts[p.nodeID])
+	}
 }
 
 // yieldLeadership starts a transfer if this replica should not lead, and reports whether it has a successor.
@@ -58,6 +87,7 @@ func (g *Group) yieldLeadership() bool {
 func (g *Group) startTransfer(target *follower) {
 	if g.leader.transferTarget == nil && target.isCaughtUp() {
 		g.leader.transferTarget, g.leader.transferEndTick = target, g.loop.tickCount+transferTicks
+		target.peer.leaderCount.Add(1)
 		g.leader.sendDeferredAppends()
 		g.continueTransfer()
 		g.requestTicks()
@@ -137,6 +167,7 @@ func (g *Group) StepDown(ctx context.Context, term uint64) error {
 // ResignLeadership hands every led group to another voter and refuses leadership from now on.
 // It returns when the node leads no group that has another live voter, or when ctx ends.
 func (h *Host) ResignLeadership(ctx context.Context) {
+	h.countPeerLeaders()
 	h.isResigning.Store(true)
 	_ = h.pollUntil(ctx, 2*pollInterval, func() (bool, error) {
 		isDone := true

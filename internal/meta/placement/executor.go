@@ -252,7 +252,7 @@ func (e *Executor) runAction(ctx context.Context, action Action) error {
 		request := &pb.ChangeReplicasRequest{Key: key, AddNodeId: step.AddNodeID, RemoveNodeId: step.RemoveNodeID}
 		for {
 			endCall := e.beginCopyCall(leader, step.AddNodeID)
-			err := e.callLeader(ctx, key, &leader, transport.MethodChangeReplicas, request, copyTimeout)
+			err := e.callLeader(ctx, action, &leader, transport.MethodChangeReplicas, request, copyTimeout)
 			if endCall(); err == nil {
 				break
 			}
@@ -263,14 +263,7 @@ func (e *Executor) runAction(ctx context.Context, action Action) error {
 	}
 	if action.Leader != 0 && action.Leader != action.Range.Leader && action.Leader != leader {
 		request := &pb.TransferLeaderRequest{Key: key, NodeId: action.Leader}
-		if err := e.callLeader(
-			ctx,
-			key,
-			&leader,
-			transport.MethodTransferLeader,
-			request,
-			transferTimeout,
-		); err != nil {
+		if err := e.callLeader(ctx, action, &leader, transport.MethodTransferLeader, request, transferTimeout); err != nil {
 			return err
 		}
 		leader = action.Leader
@@ -290,13 +283,15 @@ func (e *Executor) runAction(ctx context.Context, action Action) error {
 	return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "no report showed the result within %s", reportTimeout)
 }
 
-// callLeader sends request to *leader, and updates *leader when the store redirects.
+// callLeader sends request to *leader, and updates *leader when the store redirects. It returns nil instead if action has ReasonLeader
+// and another store leads by now. That plan is outdated, and would undo the handover of a stopping store.
 func (e *Executor) callLeader(
-	ctx context.Context, key []byte, leader *kv.NodeID, method transport.Method, request transport.Message,
+	ctx context.Context, action Action, leader *kv.NodeID, method transport.Method, request transport.Message,
 	timeout time.Duration,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	key := action.Range.Descriptor.StartKey
 	for redirectCount := 0; ; redirectCount++ {
 		err := e.config.CallStore(ctx, *leader, method, request)
 		if kv.HasCode(err, pb.Code_CODE_NOT_SENT) {
@@ -316,6 +311,9 @@ func (e *Executor) callLeader(
 			if route.LeaderNodeId != 0 && route.Term >= term && route.Range != nil && kv.ContainsKey(route.Range, key) {
 				*leader, term = route.LeaderNodeId, route.Term
 			}
+		}
+		if action.Reason == ReasonLeader && *leader != action.Range.Leader {
+			return nil
 		}
 	}
 }

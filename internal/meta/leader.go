@@ -17,6 +17,7 @@ import (
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -188,7 +189,10 @@ func (l *leader) runTicks(ctx context.Context) {
 // proposeTick does not list the store omittedID, which may be 0, as down. The caller holds tickMutex.
 func (l *leader) proposeTick(ctx context.Context, omittedID kv.NodeID) error {
 	current := l.getState()
-	tick := &pb.MetaTick{Sample: &pb.TimestampSample{Timestamp: l.oracle.Refresh()}, LeaderNonce: l.host.GetPosition().GetNonce()}
+	tick := &pb.MetaTick{Sample: &pb.TimestampSample{Timestamp: l.oracle.Refresh()}}
+	if current.IsActive(version.TermLeaders) {
+		tick.LeaderNonce = l.host.GetPosition().GetNonce()
+	}
 	tick.Sample.UptimeMs = l.clock.readUptimeMs()
 	tick.Positions, tick.DownStores = l.stores.listChanges(current, tick.Sample.UptimeMs)
 	tick.DownStores = slices.DeleteFunc(tick.DownStores, func(store *pb.DownStore) bool { return store.NodeId == omittedID })

@@ -178,6 +178,9 @@ func (m *member) collectMemberMeasurements(ctx context.Context) (measurements he
 	return measurements
 }
 
+// isCutOff reports whether a member's probes of most stores fail, while those of another succeed. Even a member in maintenance leads better.
+func isCutOff(verdict health.Verdict) bool { return verdict.RecentExcess >= probeTimeout/2 }
+
 // yieldIfSlow transfers the leadership if this member is slow, and a much faster one can lead.
 func (l *leader) yieldIfSlow(ctx context.Context) {
 	current, verdicts := l.getState(), l.memberHealth.getVerdicts()
@@ -186,7 +189,8 @@ func (l *leader) yieldIfSlow(ctx context.Context) {
 	}
 	for _, nodeID := range directory.ListNodes(current.Membership.Voters) {
 		verdict, isRunning := verdicts[nodeID]
-		if isRunning && verdict.IsBetterThan(verdicts[l.nodeID]) && !current.IsInMaintenance(nodeID) && l.transferOracle(ctx, nodeID) {
+		isEligible := !current.IsInMaintenance(nodeID) || isCutOff(verdicts[l.nodeID])
+		if isRunning && isEligible && verdict.IsBetterThan(verdicts[l.nodeID]) && l.transferOracle(ctx, nodeID) {
 			l.server.logger.Warn("transferred the meta leadership, because this member is slow", "successor_id", nodeID)
 			return
 		}

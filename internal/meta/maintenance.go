@@ -212,7 +212,7 @@ func (l *leader) runOracleHandover(ctx context.Context) {
 		}
 		faults := l.listMemberFaults(ctx, current)
 		for _, nodeID := range directory.ListNodes(current.Membership.Voters) {
-			if faults[nodeID] != "" || nodeID == l.nodeID {
+			if faults[nodeID] != "" || nodeID == l.nodeID || isCutOff(l.memberHealth.getVerdicts()[nodeID]) {
 				continue
 			}
 			l.server.logger.Info("transferring the meta leadership for maintenance", "successor_id", nodeID)

@@ -6,6 +6,7 @@
 - **Cause:** at most a minority could be slow, so one of the two counted as healthy. Each member keeps its own verdicts, and two could disagree on which.
 - **Fix:** that limit protects the stores' capacity, but one member leads anyway. All members but one can now be slow if their excess is 25 ms or more. For a smaller one, the successor must have less than half of the
   leader's excess, whether or not it counts as slow. A term lasts 3 s before its leader yields.
+  A leader that reaches no store also yields to a member in maintenance, which does not transfer the leadership back.
 - **What failed:** the rule for the successor alone. In 2 of 5 runs the verdicts agreed, and the leader was the member that counted as healthy.
 - **Cost:** a slow member that wins an election leads for 3 s.
-- **Tests:** `TestTwoSlowMembersDoNotExchangeTheOracle` and `TestOracleLeavesTwoMembersThatReachNoStore`. Both failed without the fix.
+- **Tests:** `TestTwoSlowMembersDoNotExchangeTheOracle`, `TestOracleLeavesTwoMembersThatReachNoStore` and `TestCutOffLeaderYieldsToAMemberInMaintenance`. Each failed without the fix.

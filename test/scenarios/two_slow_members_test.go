@@ -33,6 +33,27 @@ func TestOracleLeavesTwoMembersThatReachNoStore(t *testing.T) {
 	})
 }
 
+func TestCutOffLeaderYieldsToAMemberInMaintenance(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		time.Sleep(slowNodeBound)
+		leader := findMetaLeader(s)
+		followers := scenario.ExcludeNodes(s.ListMetaMembers(), leader)
+		s.Require(maintainNode(s, followers[0], time.Minute))
+		followers[1].Kill()
+		for _, store := range s.ListStores() {
+			s.Network.PartitionHosts([]string{leader.Name}, []string{store.Name})
+		}
+		time.Sleep(10 * time.Second)
+		for range 5 {
+			s.RequireDuration(scenario.FailoverBound, func() { s.SetValues("new", "a") })
+			time.Sleep(time.Second)
+		}
+		s.Network.HealPartitions()
+		s.Require(followers[1].Start())
+	})
+}
+
 // While the two slow members cannot reach each other, each finds only itself slow.
 func TestTwoSlowMembersDoNotExchangeTheOracle(t *testing.T) {
 	t.Parallel()

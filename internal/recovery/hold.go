@@ -34,8 +34,8 @@ func (r *Ranges) holdWindow(ctx context.Context, plan *Plan, holdTS kv.Timestamp
 		}, &pb.Empty{})
 		switch {
 		case kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD), kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT): // status or requestTS is outdated.
-		case kv.HasCode(err, pb.Code_CODE_TOO_LARGE): // The limit on holds must not prevent a recovery. AuditedAfterTS shows the effect.
-			return nil
+		case kv.HasCode(err, pb.Code_CODE_TOO_LARGE), kv.HasCode(err, pb.Code_CODE_DISK_FULL):
+			return nil // A limit on holds must not prevent a recovery. AuditedAfterTS shows the effect.
 		default:
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -106,6 +107,31 @@ func TestMetaExtendsItsStateFileWhileAFullDiskHasSpace(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		if rejectedCount := createLongHolds(s, 160, 160); rejectedCount > 0 {
 			t.Errorf("rejected_count=%d: expected none once the members have extended their files", rejectedCount)
+		}
+	})
+}
+
+func TestRecoveryOfRangesNeedsNoSpaceForItsHold(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		_, followers := findMetaRoles(s)
+		setDisksExhausted(true, followers...)
+		createLongHolds(s, 320, 320)
+		for index := 0; s.Client.CreateHold(s.Context, fmt.Sprint(index), client.Timestamp(s.GetTimestamp()), time.Hour) == nil; {
+			index++ // Short names take the rest of the space.
+		}
+		lost := s.ListReplicaStores("a")[1:]
+		lostIDs := []kv.NodeID{s.FindNodeID(lost[0]), s.FindNodeID(lost[1])}
+		for _, store := range lost {
+			store.WipeDisk()
+		}
+		s.RecoverRanges(lostIDs...)
+		s.SetValues("new", "a")
+		setDisksExhausted(false, followers...)
+		for _, store := range lost {
+			s.Require(store.Start())
 		}
 	})
 }

@@ -22,6 +22,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return configurationError{fmt.Errorf("--idle-timeout is %s, --max-transaction-count %d and --max-buffered-size %d: "+
 			"expected positive values", c.IdleTimeout, c.MaxTransactionCount, c.MaxBufferedSize)}
 	}
+	defer logStopSignal(ctx)
 	return c.runService(c.Listen, func(environment serviceEnvironment) error {
 		return gateway.Serve(ctx, environment.listener, gateway.Config{
 			Connect: func(ctx context.Context) (*client.Client, error) {

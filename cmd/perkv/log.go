@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -27,6 +28,13 @@ func startServerLog(level slog.Level) *slog.Logger {
 	slog.SetDefault(logger)
 	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, errorOutput))
 	return logger
+}
+
+// logStopSignal follows the end of a server. SIGHUP can come from the kernel, as when a paused process loses its parent.
+func logStopSignal(ctx context.Context) {
+	if cause := context.Cause(ctx); cause != nil {
+		slog.Info("stopped", "cause", cause)
+	}
 }
 
 func newLogCollector() prometheus.Collector {

@@ -147,6 +147,7 @@ func runServer[Server server](
 		"http_address", config.HTTPAddress, "pid", os.Getpid(), "max_procs", runtime.GOMAXPROCS(0),
 		"memory_limit", humanize.IBytes(uint64(config.MemoryLimit)))
 	go reportReadiness(ctx, server.CheckHealth)
+	defer logStopSignal(ctx)
 	return server.Run(ctx)
 }
 

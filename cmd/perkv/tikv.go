@@ -15,6 +15,7 @@ type tikvCommand struct {
 }
 
 func (c *tikvCommand) Run(ctx context.Context) error {
+	defer logStopSignal(ctx)
 	return c.runService(c.Listen, func(environment serviceEnvironment) error {
 		connectContext, cancel := c.limitTime(ctx)
 		defer cancel()

@@ -24,5 +24,5 @@ func TestNodeUnderNohupSurvivesHangup(t *testing.T) {
 	if err := node.Process.Signal(syscall.SIGTERM); err != nil {
 		t.Fatal(err)
 	}
-	s.waitForExit(node, 0)
+	s.waitForExit(node, 0, `msg=stopped cause="terminated signal received"`)
 }

@@ -775,7 +775,7 @@ type MetaState struct {
 	Backups                      []*BackupRecord        `protobuf:"bytes,310,rep,name=backups,proto3" json:"backups,omitempty"`
 	Restore                      *RestoreRecord         `protobuf:"bytes,311,opt,name=restore,proto3" json:"restore,omitempty"`
 	Lineage                      *Lineage               `protobuf:"bytes,312,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	// The last terms with a tick, oldest first. No command reads it, and a member of an earlier release drops it.
+	// The last terms with a tick, oldest first. No command reads it.
 	TermLeaders   []*TermLeader `protobuf:"bytes,240,rep,name=term_leaders,json=termLeaders,proto3" json:"term_leaders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1217,7 +1217,7 @@ type MetaTick struct {
 	RetentionFloorExpiryUptimeMs uint64                 `protobuf:"varint,110,opt,name=retention_floor_expiry_uptime_ms,json=retentionFloorExpiryUptimeMs,proto3" json:"retention_floor_expiry_uptime_ms,omitempty"` // Raises that field of MetaState.
 	PausesRetention              bool                   `protobuf:"varint,70,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"`                                               // A range is unavailable: the time since the last tick does not count towards the GC retention.
 	PausesHolds                  bool                   `protobuf:"varint,71,opt,name=pauses_holds,json=pausesHolds,proto3" json:"pauses_holds,omitempty"`                                                           // No hold can be renewed: the time since the last tick does not count towards any TTL.
-	LeaderNonce                  uint64                 `protobuf:"fixed64,240,opt,name=leader_nonce,json=leaderNonce,proto3" json:"leader_nonce,omitempty"`                                                         // As in TermLeader. An earlier release neither sets nor reads it.
+	LeaderNonce                  uint64                 `protobuf:"fixed64,240,opt,name=leader_nonce,json=leaderNonce,proto3" json:"leader_nonce,omitempty"`                                                         // As in TermLeader, once the upgrade is finalized.
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
@@ -2269,7 +2269,7 @@ type ProbeMemberResponse struct {
 	CertificateFault     string                 `protobuf:"bytes,270,opt,name=certificate_fault,json=certificateFault,proto3" json:"certificate_fault,omitempty"`      // Why the receiver has rejected its current certificate files.
 	HealthReport         *HealthReport          `protobuf:"bytes,280,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	WallTimeMs           int64                  `protobuf:"varint,281,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`                         // The Unix time on the receiver's clock.
-	LacksJoinAddresses   bool                   `protobuf:"varint,282,opt,name=lacks_join_addresses,json=lacksJoinAddresses,proto3" json:"lacks_join_addresses,omitempty"` // The receiver was started without --join, so it finds no cluster by itself.
+	LacksJoinAddresses   bool                   `protobuf:"varint,282,opt,name=lacks_join_addresses,json=lacksJoinAddresses,proto3" json:"lacks_join_addresses,omitempty"` // No address of the receiver's --join names another member, so it finds no cluster by itself.
 	LoggedState          *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                          // The membership, nodes and positions at the end of the receiver's log.
 	FormerNodeIds        []uint32               `protobuf:"varint,38,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"`          // Ids that the receiver has retired. They never vote again.
 	Wait                 string                 `protobuf:"bytes,39,opt,name=wait,proto3" json:"wait,omitempty"`                                                           // Names the absent member that this one waits for after its restart, if any.

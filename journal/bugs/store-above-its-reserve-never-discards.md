@@ -8,3 +8,4 @@
 - **Rejected:** refusing such a snapshot by its estimate. It may compress better, and a transfer may use half of the reserve.
 - **Cost:** four failed transfers before the discard.
 - **Test:** `TestStoreAboveItsReserveDiscardsAReplicaWhoseSnapshotDoesNotFit`. A variant that had deleted a quarter of the rows passed without the fix, as the tester's third run did, so the test deletes none.
+  With the fix, the tester's script ran once on real processes: the store discarded 9 s after the deletes, and the range took writes 4 s after a peer was killed.

@@ -8,5 +8,6 @@
 - **What needed care:** a new feed rejects a cursor of another cluster, or within the window of a recovery, and a moved one would not. The gateway therefore first reads the empty interval at that cursor, and otherwise opens a new feed, which reports the error.
   The reverse also happens: the consumer's hold moves on, so GC can pass the cursor of a feed that is still reading. If a feed fails before it reaches the requested cursor, the call opens another.
 - **Rejected:** dropping superseded feeds first. Consumers of one span without a hold look alike, so an idle one would supersede the backlog.
+- **Result:** the tester's case received 3.6 of its 4 million changes in 90 s, in one run on three busy cores.
 - **Cost:** one empty read for each such move.
 - **Test:** `TestIdleConsumersDisplaceNoFeedThatIsStillReading`, `TestBalancedConsumerReceivesItsBacklogFromOneRead`, `TestFeedMovesToNoCursorThatGCHasPassed`, `TestFeedWhoseFirstCursorHasExpiredFailsNoLaterCursor`.

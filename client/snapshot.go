@@ -216,6 +216,7 @@ func (s *Snapshot) scanRows(
 		ticket = callTicket{}
 	}
 	defer finishRead(nil)
+	observer, rowCount := coordinator.GetScanObserver(ctx), 0
 	for page, err := range s.client.connection.Coordinator.ScanPages(ctx, scan) {
 		finishRead(err)
 		if err = convertError(err); err == nil {
@@ -233,6 +234,11 @@ func (s *Snapshot) scanRows(
 			if !yield(row, nil) {
 				return
 			}
+		}
+		rowCount += len(page.Keys)
+		hasNextPage := page.HasMore && (options.Limit == 0 || rowCount < options.Limit)
+		if observer != nil && hasNextPage && len(page.ResumeKey) > 0 && !observer(page.ResumeKey) {
+			return
 		}
 	}
 }

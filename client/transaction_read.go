@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/perkv/perkv/internal/coordinator"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -63,7 +64,7 @@ func (t *Transaction) ScanRange(
 		if options.Limit > 0 { // Each delete can hide one stored row.
 			storedOptions.Limit = min(options.Limit, math.MaxInt-deleteCount) + deleteCount
 		}
-		t.snapshot.scanRows(ctx, start, end, storedOptions, merger.mergeRow)
+		t.snapshot.scanRows(merger.wrapObserver(ctx), start, end, storedOptions, merger.mergeRow)
 		for len(merger.writes) > 0 && !merger.isFinished {
 			merger.emitNextWrite()
 		}
@@ -97,6 +98,22 @@ func (m *scanMerger) mergeRow(row KeyValue, err error) bool {
 	}
 	m.emitRow(row)
 	return !m.isFinished
+}
+
+// wrapObserver returns a context whose coordinator.ScanObserver, if ctx has one, is called after the writes that precede its resume key.
+func (m *scanMerger) wrapObserver(ctx context.Context) context.Context {
+	observer := coordinator.GetScanObserver(ctx)
+	if observer == nil {
+		return ctx
+	}
+	return coordinator.WithScanObserver(ctx, func(resumeKey []byte) bool {
+		// A write of resumeKey itself belongs to the remaining span only in a forward scan.
+		for len(m.writes) > 0 && !m.isFinished && (bytes.Compare(m.writes[0].Key, resumeKey) < 0) != m.options.Reverse {
+			m.emitNextWrite()
+		}
+		m.isFinished = m.isFinished || !observer(resumeKey)
+		return !m.isFinished
+	})
 }
 
 func (m *scanMerger) emitNextWrite() {

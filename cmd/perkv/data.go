@@ -13,6 +13,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 )
 
@@ -141,7 +142,7 @@ func (c *scanCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runSession(ctx, func(session *admin.Session) error {
-		// A scan has no size limit, so --timeout applies to the wait for each row.
+		// A scan has no size limit, so --timeout applies to the wait for each row or page.
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		timer := time.AfterFunc(c.Timeout, func() { cancel(context.DeadlineExceeded) })
@@ -164,6 +165,10 @@ func (c *scanCommand) printRows(
 	}
 	defer snapshot.Close()
 	encoder, options := json.NewEncoder(output), client.ScanOptions{Limit: int(c.Limit), Reverse: c.Reverse, KeysOnly: c.KeysOnly}
+	ctx = coordinator.WithScanObserver(ctx, func([]byte) bool { // A page of invisible keys is progress too.
+		timer.Reset(c.Timeout)
+		return true
+	})
 	for row, err := range snapshot.ScanRange(ctx, c.Start.data, c.End.data, options) {
 		if err != nil {
 			return err

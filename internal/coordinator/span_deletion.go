@@ -19,6 +19,9 @@ import (
 // DeletionKeyCount is the number of keys that one transaction of a SpanDeletion deletes, at most.
 const DeletionKeyCount = 1024
 
+// maxListingPageCount limits the pages that one step of a SpanDeletion reads, so that it reports progress among invisible keys too.
+const maxListingPageCount = foregroundPageCount
+
 const minDeletionReservationTTL = 50 * time.Millisecond
 
 // ErrStaleBound reports a row that a SpanDeletion may neither delete nor keep.
@@ -34,8 +37,8 @@ type SpanDeletion struct {
 	Turn             *semaphore.Weighted // If not nil, each transaction holds one unit of it.
 }
 
-// DeletionObserver is called after each transaction of a deletion, with the number of keys that it has deleted. nextKey is the start of
-// the remaining span, or nil after the last transaction.
+// DeletionObserver is called after each step of a deletion, with the number of keys that it has deleted, which may be 0. nextKey is the
+// start of the remaining span, or nil after the last transaction.
 type DeletionObserver func(keyCount int, nextKey []byte)
 
 type deletionObserverKey struct{}
@@ -156,35 +159,50 @@ func (d *deletionState) deleteFirstKeys(ctx context.Context) (isFinished bool, e
 	if err != nil {
 		return false, err
 	}
-	keys, err := d.listKeys(ctx, Scan{ReadTS: startTS, StartKey: d.StartKey, EndKey: d.EndKey, Limit: d.keyLimit, MaxCommitTS: d.ArrivalTS})
-	if err != nil || len(keys) == 0 {
+	keys, nextKey, err := d.listKeys(ctx, startTS)
+	isFinished = nextKey == nil
+	if err != nil || isFinished && len(keys) == 0 {
 		return true, err
 	}
-	d.StartKey, isFinished = keys[0], len(keys) < d.keyLimit
-	if err := d.checkKeys(ctx, keys); err != nil {
-		return false, err
+	if len(keys) > 0 {
+		d.StartKey = keys[0]
+		if err := d.checkKeys(ctx, keys); err != nil {
+			return false, err
+		}
+		if err := d.deleteKeys(ctx, startTS, keys); err != nil {
+			return false, err
+		}
+		d.keyLimit = min(2*d.keyLimit, DeletionKeyCount)
 	}
-	if err := d.deleteKeys(ctx, startTS, keys); err != nil {
-		return false, err
+	if !isFinished {
+		d.StartKey = nextKey
 	}
-	d.StartKey, d.keyLimit = kv.GetNextKey(keys[len(keys)-1]), min(2*d.keyLimit, DeletionKeyCount)
-	if observer, isObserved := ctx.Value(deletionObserverKey{}).(DeletionObserver); isObserved && isFinished {
-		observer(len(keys), nil)
-	} else if isObserved {
-		observer(len(keys), d.StartKey)
+	if observer, isObserved := ctx.Value(deletionObserverKey{}).(DeletionObserver); isObserved {
+		observer(len(keys), nextKey)
 	}
 	return isFinished, nil
 }
 
-func (d *deletionState) listKeys(ctx context.Context, scan Scan) (keys [][]byte, err error) {
-	scan.IsKeyOnly, scan.PageTimeout = true, d.StepTimeout
+// listKeys returns the keys of one step, and the start of the span that it has not read, or nil if it has read all of it.
+func (d *deletionState) listKeys(ctx context.Context, readTS kv.Timestamp) (keys [][]byte, nextKey []byte, err error) {
+	scan := Scan{
+		ReadTS: readTS, StartKey: d.StartKey, EndKey: d.EndKey, Limit: d.keyLimit, MaxCommitTS: d.ArrivalTS,
+		IsKeyOnly: true, PageTimeout: d.StepTimeout,
+	}
+	pageCount := 0
 	for page, err := range d.coordinator.ScanPages(ctx, scan) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		keys = append(keys, page.Keys...)
+		keys, pageCount = append(keys, page.Keys...), pageCount+1
+		if len(keys) >= d.keyLimit {
+			return keys, kv.GetNextKey(keys[len(keys)-1]), nil
+		}
+		if pageCount >= maxListingPageCount && page.HasMore && len(page.ResumeKey) > 0 {
+			return keys, bytes.Clone(page.ResumeKey), nil
+		}
 	}
-	return keys, nil
+	return keys, nil, nil
 }
 
 // checkKeys returns ErrStaleBound if one of the ascending keys is known to be newer than BoundTS. Prewrite finds the others.

@@ -36,7 +36,7 @@ func (c deletionCursor) encodeResumeKey(isUnbounded bool) []byte {
 	return resumeKey
 }
 
-// DeleteRange stops after the first transaction that ends in the second half of its time, so that a long deletion continues without an error.
+// DeleteRange stops after the first step that ends in the second half of its time, so that a long deletion continues without an error.
 func (s *service) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
 	if request.IsUnbounded != (len(request.EndKey) == 0) {
 		return nil, fmt.Errorf("%w: end_key has %d bytes and is_unbounded=%t: expected exactly one of the two",

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/security"
@@ -97,10 +98,13 @@ func readValues(ctx context.Context, reader client.Reader, keys [][]byte) ([]*pb
 }
 
 // scanPages reads at most rowLimit rows (0 for all), and passes them to sendPage in messages of at most pageRowCount
-// rows, until that returns false.
+// rows, until that returns false. After half of pageTimeout, a message ends with the next page of a store, even if it has no rows, so that
+// the scan passes any number of invisible keys.
 func (s *service) scanPages(
-	ctx context.Context, request *pb.ScanRequest, rowLimit, pageRowCount int, sendPage func(*pb.ScanResponse) bool,
+	ctx context.Context, request *pb.ScanRequest, rowLimit, pageRowCount int, pageTimeout time.Duration,
+	sendPage func(*pb.ScanResponse) bool,
 ) error {
+	pageStartTime := time.Now()
 	var source readSource
 	switch selected := request.Source.(type) {
 	case *pb.ScanRequest_ReadTs:
@@ -110,24 +114,37 @@ func (s *service) scanPages(
 	}
 	return s.useReader(ctx, source, func(reader client.Reader) error {
 		page, size := &pb.ScanResponse{ReadTs: uint64(reader.GetTimestamp())}, 0
+		var waitErr error
+		needsNextPage := true
+		finishPage := func(resumeKey []byte) bool {
+			page.ResumeKey = resumeKey
+			waitErr = s.waitForCaller(reader, func() { needsNextPage = sendPage(page) })
+			page, size, pageStartTime = &pb.ScanResponse{ReadTs: page.ReadTs}, 0, time.Now()
+			needsNextPage = needsNextPage && waitErr == nil
+			return needsNextPage
+		}
+		scanContext := coordinator.WithScanObserver(ctx, func(resumeKey []byte) bool {
+			return time.Since(pageStartTime) < pageTimeout/2 || finishPage(resumeKey)
+		})
 		options := client.ScanOptions{Limit: rowLimit, Reverse: request.Reverse, KeysOnly: request.KeysOnly}
-		for row, err := range reader.ScanRange(ctx, request.StartKey, request.EndKey, options) {
+		for row, err := range reader.ScanRange(scanContext, request.StartKey, request.EndKey, options) {
 			if err != nil {
 				return err
 			}
 			rowSize := len(row.Key) + len(row.Value)
 			if len(page.Rows) == pageRowCount || size > 0 && size+rowSize > maxPageSize {
-				if page.ResumeKey = row.Key; request.Reverse {
-					page.ResumeKey = kv.GetNextKey(row.Key)
+				resumeKey := row.Key
+				if request.Reverse {
+					resumeKey = kv.GetNextKey(row.Key)
 				}
-				needsNextPage := false
-				err := s.waitForCaller(reader, func() { needsNextPage = sendPage(page) })
-				if err != nil || !needsNextPage {
-					return err
+				if !finishPage(resumeKey) {
+					break
 				}
-				page, size = &pb.ScanResponse{ReadTs: page.ReadTs}, 0
 			}
 			page.Rows, size = append(page.Rows, &pb.KeyValue{Key: row.Key, Value: row.Value}), size+rowSize
+		}
+		if !needsNextPage {
+			return waitErr
 		}
 		_ = s.waitForCaller(reader, func() { sendPage(page) }) // The scan is complete, even if its transaction has ended.
 		return nil
@@ -147,7 +164,8 @@ func (s *service) waitForCaller(reader client.Reader, send func()) error {
 // ScanPage reads one row beyond the page, which yields the resume key.
 func (s *service) ScanPage(ctx context.Context, request *pb.ScanRequest) (response *pb.ScanResponse, err error) {
 	rowCount := int(min(cmp.Or(request.Limit, maxPageRowCount), maxPageRowCount))
-	err = s.scanPages(ctx, request, rowCount+1, rowCount, func(page *pb.ScanResponse) bool {
+	deadline, _ := ctx.Deadline() // limitTime has set it.
+	err = s.scanPages(ctx, request, rowCount+1, rowCount, time.Until(deadline), func(page *pb.ScanResponse) bool {
 		response = page
 		return false
 	})
@@ -165,7 +183,7 @@ func (s *service) streamPages(
 	readTimer := time.AfterFunc(s.config.RequestTimeout, cancel)
 	defer readTimer.Stop()
 	var sendErr error
-	err := s.scanPages(ctx, request, int(request.Limit), maxPageRowCount, func(page *pb.ScanResponse) bool {
+	err := s.scanPages(ctx, request, int(request.Limit), maxPageRowCount, s.config.RequestTimeout, func(page *pb.ScanResponse) bool {
 		readTimer.Stop()
 		defer readTimer.Reset(s.config.RequestTimeout)
 		sendErr = sendPage(page)

@@ -33,6 +33,8 @@ const (
 	successionDelay        = 10 * time.Second
 	jitterSuccessionDelay  = time.Minute
 	maxSuccessionNodeCount = 7
+	// maxLoadExcess is the most that the load of a single leader explains. It is far below the excess of a node whose probes fail.
+	maxLoadExcess = 100 * time.Millisecond
 	// Jitter makes at most one node in jitterNodeDivisor slow, because the other nodes take its load.
 	jitterNodeDivisor = 5
 )
@@ -61,10 +63,10 @@ type Verdict struct {
 	RecentExcess time.Duration
 }
 
-// IsBetterThan reports whether the node is not avoided, and much faster than the one with the verdict slow. Two trackers that disagree on which
-// of two similar outliers is slow thus prefer neither.
-func (v Verdict) IsBetterThan(slow Verdict) bool {
-	return !v.IsAvoided() && similarityFactor*v.RecentExcess < slow.Excess
+// IsFasterThan reports whether the node is much faster than the one with the verdict slow. Two trackers that disagree on which of two
+// similar outliers is slow thus prefer neither.
+func (v Verdict) IsFasterThan(slow Verdict) bool {
+	return similarityFactor*v.RecentExcess < slow.Excess
 }
 
 // IsAvoided reports whether other nodes should lead, and be queried, in place of the node.
@@ -137,7 +139,7 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 	slices.SortStableFunc(confirmedIDs, func(a, b kv.NodeID) int { return cmp.Compare(outliers[b].Excess, outliers[a].Excess) })
 	for _, nodeID := range confirmedIDs {
 		h, outlier := t.histories[nodeID], outliers[nodeID]
-		if loadExcess := findLoadExcess(running, h, now); !h.isAvoided(now) && outlier.Excess <= similarityFactor*loadExcess {
+		if loadExcess := t.findLoadExcess(running, h, now); !h.isAvoided(now) && outlier.Excess <= similarityFactor*loadExcess {
 			h.toleratedExcess, h.toleranceEndTime = similarityFactor*loadExcess, now.Add(relapseMemory)
 		} else if h.isAvoided(now) || t.admitVerdict(running, outlier, now) {
 			h.markSlow(outlier, now)
@@ -157,7 +159,7 @@ func (t *Tracker) UpdateVerdicts(measurements Measurements, now time.Time) map[k
 // findLoadExcess returns the excess of a node other than successor that has just been cured by the loss of its leaders,
 // or 0. If successor now has a similar excess, the load has followed the leaders, and evicting them again would only
 // rotate it.
-func findLoadExcess(running []*history, successor *history, now time.Time) (excess time.Duration) {
+func (t *Tracker) findLoadExcess(running []*history, successor *history, now time.Time) (excess time.Duration) {
 	if len(running) > maxSuccessionNodeCount {
 		return 0
 	}
@@ -169,6 +171,9 @@ func findLoadExcess(running []*history, successor *history, now time.Time) (exce
 		if h != successor && isRecent && h.outlierTime.Before(now) {
 			excess = max(excess, h.peakExcess)
 		}
+	}
+	if t.HasOneLeader {
+		return min(excess, maxLoadExcess)
 	}
 	return excess
 }

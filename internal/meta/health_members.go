@@ -187,10 +187,18 @@ func (l *leader) yieldIfSlow(ctx context.Context) {
 	if !verdicts[l.nodeID].IsConclusive() || time.Since(l.startTime) < minSlowTermDuration { // A transfer pauses every timestamp.
 		return
 	}
+	var preferredIDs, otherIDs []kv.NodeID
 	for _, nodeID := range directory.ListNodes(current.Membership.Voters) {
-		verdict, isRunning := verdicts[nodeID]
-		isEligible := !current.IsInMaintenance(nodeID) || isCutOff(verdicts[l.nodeID])
-		if isRunning && isEligible && verdict.IsBetterThan(verdicts[l.nodeID]) && l.transferOracle(ctx, nodeID) {
+		switch verdict, isRunning := verdicts[nodeID]; {
+		case !isRunning || nodeID == l.nodeID || !verdict.IsFasterThan(verdicts[l.nodeID]):
+		case !verdict.IsAvoided() && !current.IsInMaintenance(nodeID):
+			preferredIDs = append(preferredIDs, nodeID)
+		case verdict.State != health.StateSlow && !current.IsInMaintenance(nodeID), isCutOff(verdicts[l.nodeID]):
+			otherIDs = append(otherIDs, nodeID)
+		}
+	}
+	for _, nodeID := range slices.Concat(preferredIDs, otherIDs) {
+		if l.transferOracle(ctx, nodeID) {
 			l.server.logger.Warn("transferred the meta leadership, because this member is slow", "successor_id", nodeID)
 			return
 		}

@@ -8,5 +8,8 @@
   leader's excess, whether or not it counts as slow. A term lasts 3 s before its leader yields.
   A leader that reaches no store also yields to a member in maintenance, which does not transfer the leadership back.
 - **What failed:** the rule for the successor alone. In 2 of 5 runs the verdicts agreed, and the leader was the member that counted as healthy.
+- **A review** found two more ways to the same outage. A successor that was cut off within 10 s of its predecessor had a similar excess, which counted as the oracle's load for 30 minutes, in 469ac2b4 too. A load now
+  explains at most 100 ms. And the first fix no longer released a member that had recovered, so the leader skipped it. Such a member is now the second choice.
+  `TestOracleLeavesEachCutOffMemberInTurn` and `TestSlowLeaderYieldsToAMemberThatHasJustRecovered` failed without these.
 - **Cost:** a slow member that wins an election leads for 3 s.
 - **Tests:** `TestTwoSlowMembersDoNotExchangeTheOracle`, `TestOracleLeavesTwoMembersThatReachNoStore` and `TestCutOffLeaderYieldsToAMemberInMaintenance`. Each failed without the fix.

@@ -54,6 +54,50 @@ func TestCutOffLeaderYieldsToAMemberInMaintenance(t *testing.T) {
 	})
 }
 
+// cutOffMetaLeader separates the leader from the stores until another member leads, which must take at most 10 s.
+func cutOffMetaLeader(s *scenario.Scenario) {
+	leader := findMetaLeader(s)
+	for _, store := range s.ListStores() {
+		s.Network.PartitionHosts([]string{leader.Name}, []string{store.Name})
+	}
+	for deadline := time.Now().Add(10 * time.Second); findMetaLeader(s) == leader; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.T.Fatalf("%s still leads after 10 s", leader.Name)
+		}
+	}
+	s.Network.HealPartitions()
+}
+
+func TestOracleLeavesEachCutOffMemberInTurn(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []time.Duration{3 * time.Second, 12 * time.Second} {
+		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+			time.Sleep(slowNodeBound)
+			for range 3 {
+				cutOffMetaLeader(s)
+				time.Sleep(interval)
+			}
+		})
+	}
+}
+
+func TestSlowLeaderYieldsToAMemberThatHasJustRecovered(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		time.Sleep(slowNodeBound)
+		recovered := findMetaLeader(s)
+		cutOffMetaLeader(s)
+		time.Sleep(12 * time.Second)
+		third := scenario.ExcludeNodes(s.ListMetaMembers(), recovered, findMetaLeader(s))[0]
+		s.Require(maintainNode(s, third, time.Minute))
+		setOutboundLatency(s, findMetaLeader(s), 60*time.Millisecond)
+		time.Sleep(slowNodeBound)
+		if leader := findMetaLeader(s); leader != recovered {
+			t.Errorf("%s leads: expected %s", leader.Name, recovered.Name)
+		}
+	})
+}
+
 // While the two slow members cannot reach each other, each finds only itself slow.
 func TestTwoSlowMembersDoNotExchangeTheOracle(t *testing.T) {
 	t.Parallel()

@@ -65,8 +65,14 @@ The rare losses thus need hundreds to thousands of seeds. A clean run of a few t
 | [A restarted voter without a replica never votes](bugs/restarted-voter-without-a-replica-never-votes.md) | Fixed |
 | [A new voter waits for a stopped store](bugs/new-voter-awaits-a-stopped-store.md) | Fixed |
 
-About 7,900 schedules ran on 3 cores while the fixes landed. The last 1,100 found the old witness, so further runs may find more. 15 repeats of the 36 seeds of CI passed. No run of an hour has been made.
+About 7,900 schedules ran on 3 cores while the fixes landed. The last 1,100 found the old witness, so further runs may find more. 15 repeats of the 36 seeds of CI passed.
 After the fixes for voters without a replica, 2,273 schedules passed in about 30 minutes on 3 shared cores, with no tolerated hang. 288 of them were six repeats of CI's seeds, and 228 had `-running-lost-stores`.
+
+An hour of `-kinds all` on 66b744cb ran 11,648 schedules, at a low priority on 16 shared cores. It found no loss, and two failures of progress:
+
+- `range-outage`, seed 100715: [a hang after a split](bugs/split-beside-a-stopped-store-that-awaited.md), which is open.
+- `range-missed-split`, seed 101354, in 4 of 24 repetitions: with one witness emptied and another declared lost, two restarted members waited. `status` named the store and `perkv node declare-lost`, in words that the search's operator does not
+  match. With an operator that does, 60 repetitions passed. That operator was not kept, because it would hide needless waits in other tests.
 
 ## Limits
 

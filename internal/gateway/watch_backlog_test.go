@@ -131,3 +131,17 @@ func TestFeedWhoseFirstCursorHasExpiredFailsNoLaterCursor(t *testing.T) {
 		}
 	})
 }
+
+func TestCallerWithARecentCursorTakesNoBacklogOfAnother(t *testing.T) {
+	runWithOneStore(t, gateway.Config{}, time.Hour, func(t *testing.T, h *harness) {
+		keys, positions := h.commitBacklog(600<<10, 1, 1, 1, 1, 1, 1)
+		time.Sleep(10 * time.Second)
+		_, recentPositions := h.commitBacklog(1, 1)
+		index := len(h.readNextPage(positions[0]).Changes)
+		h.readNextPage(recentPositions[0])
+		requestCount := h.countChangeRequests()
+		if page := h.readNextPage(positions[index]); string(page.Changes[0].Key) != keys[index] || requestCount.Load() > 0 {
+			t.Fatalf("first_key=%q request_count=%d: expected key=%q from the first read", page.Changes[0].Key, requestCount.Load(), keys[index])
+		}
+	})
+}

@@ -207,9 +207,15 @@ func (f *changeFeed) hasBacklog() bool {
 	return !f.hasBatch || f.monitor.GetSortedSize() >= minBacklogSize
 }
 
-// hasBacklogAt reports whether position lies ahead of f, within its backlog.
+// hasBacklogAt reports whether position lies ahead of f, within its backlog. Callers without a hold look alike, so a position that
+// skips most of a long backlog counts as that of another caller. A new feed then reads only the smaller part.
 func (f *changeFeed) hasBacklogAt(position feedPosition) bool {
 	current, requested := f.position.options, position.options
+	skippedTime := requested.After.GetTime().Sub(current.After.GetTime())
+	remainingTime := client.Timestamp(f.monitor.GetIntervalEnd()).GetTime().Sub(requested.After.GetTime())
+	if position.holdName == "" && skippedTime > max(remainingTime, time.Second) {
+		return false
+	}
 	return f.hasBacklog() && f.position.hasSameConsumer(position) && current.Until == requested.Until &&
 		current.After != 0 && current.After < requested.After && uint64(requested.After) < f.monitor.GetIntervalEnd()
 }

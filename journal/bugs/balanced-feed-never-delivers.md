@@ -7,6 +7,8 @@
 - **Fix:** a full table first drops feeds without a backlog. A parked feed moves forward to any cursor within the interval that it is reading or has sorted.
 - **What needed care:** a new feed rejects a cursor of another cluster, or within the window of a recovery, and a moved one would not. The gateway therefore first reads the empty interval at that cursor, and otherwise opens a new feed, which reports the error.
   The reverse also happens: the consumer's hold moves on, so GC can pass the cursor of a feed that is still reading. If a feed fails before it reaches the requested cursor, the call opens another.
+- **A review** found a regression: a second caller without a hold, which asked for the last 30 s of the same span, moved the feed past the backlog, so it was read again for each page. A feed without a hold now
+  skips at most half of its backlog's time, or a second (`TestCallerWithARecentCursorTakesNoBacklogOfAnother`). A cursor in the first half can still move it, which distinct hold names prevent.
 - **Rejected:** dropping superseded feeds first. Consumers of one span without a hold look alike, so an idle one would supersede the backlog.
 - **Result:** the tester's case received 3.6 of its 4 million changes in 90 s, in one run on three busy cores.
 - **Cost:** one empty read for each such move.

@@ -35,7 +35,11 @@ The oracle leader and the busiest merchant's store were paused. The slowest tran
 | A retry that the store rejects joins the end of its budget's queue, which holds the backlog. | The slowest 0.1% waited there for 2.7 s in the mean, up to 2 s in each pass. |
 | The slowest 1% wait longer than the mean. | 2.8 to 3.1 s against 0.8 to 0.9 s, much of it in their clients' queues. |
 
-| Attempt, one run each | Mean, s | Slowest, s |
+| Attempt | Mean of each run, s | Slowest, s |
 | --- | --- | --- |
 | Meta waits 0.5 s for the report | 0.78 | 4.6 |
 | That, and the balance spares no range and moves 100 leaders a second | 0.77 | 4.8 |
+| A call that has already waited for a store's budget goes to the front of its queue | 0.75, 0.86, 0.88 | 3.6, 3.9, 4.2 |
+
+None was kept, since none comes near 2 s. With the last, a few requests that a store always rejects would also take all of its probes.
+What stands in the way is the order of the backlog: 48 clients drain theirs independently, each under its own limit. An even split of the ranges would need a handover right after each election.

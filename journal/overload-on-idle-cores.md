@@ -46,7 +46,7 @@ The load is 80% of what two stores carry. Sequenced transfers had round trips of
 | All nodes paused for 3 s, sequenced, at 45% of that capacity | Before the budgets' fixes | 4.4 to 7.3; back to normal 5 to 7 s after the pause | 0 in six runs |
 
 A zone's failover takes 1 s. At 80% its backlog needs 4 s more even at the full capacity, but the stores then mostly committed only 56 to 97% of it, so the backlog grew for several seconds. Their growth may explain that too.
-A restart loses less time, but the next one began 1 s after a store was healthy, so the backlogs added up. Both remain [open](bugs/faults-at-the-peak.md).
+A restart loses less time, but the next one began 1 s after a store was healthy, so the backlogs seemed to add up. [A later trace](faults-in-virtual-time.md) found uneven leaders behind both.
 
 The earlier collapse after a pause of all nodes did not repeat with a proxy that allocates 2 KiB for a new connection instead of 64.
 

@@ -35,3 +35,5 @@
 - **Repeated** on 5 + 3 vCPUs: eight of nine kills stayed below 1.8 s. The ninth, of the oracle leader, took 2.11 s, and its p99 was 0.9 s before the kill. The rolling restart took 1.2 s on 400,000
   wallets. In virtual time, where CPUs never saturate, it delays no call by more than 0.1 s, so the handovers add no wait. On 20,000 wallets, 80% of the peak delayed a transfer by 0.9 s without any fault.
 - **Traced at scale** in [failover-at-scale.md](../failover-at-scale.md), which removed four waits. The drain of the backlog remains, and was not measured again on one machine.
+- **Traced with 48 clients** in [virtual time](../faults-in-virtual-time.md). The rolling restart's [uneven leaders](rolling-restart-overloads-one-store.md) are fixed, which leaves 0.7 to 0.9 s there.
+  A paused zone still takes 4.4 to 5.2 s. `TestRejectedRetryPrecedesNewerCalls`, an expected failure, shows one of its causes.

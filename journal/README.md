@@ -28,6 +28,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [pacing](pacing.md): When Raft loops and connections collect their work, and what that gains.
 - [admission](admission.md): One package for load and memory, and clients under a flood.
 - [faults-in-virtual-time](faults-in-virtual-time.md): Why a rolling restart and a paused zone delay calls at 80% of the capacity.
+- [load-tests-on-a-starved-host](load-tests-on-a-starved-host.md): The load tests after the retry budgets, beside the release.
 - [overload-on-idle-cores](overload-on-idle-cores.md): Surges and faults with 48 clients, and the growth of a limit.
 - [backlogs](backlogs.md): Failovers and bursts drain in order, in the client.
 - [success-paid-retries](success-paid-retries.md): A limit and retry budgets that hold for one client and for hundreds.

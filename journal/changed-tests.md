@@ -240,8 +240,8 @@ The verdicts are those of model-run testers who wrote none of the changes.
 | `TestRightRangeElectsALeaderWithVotersRemovedFromTheLeftRange`, `TestNewVoterDoesNotAwaitAStoreThatHadStoppedGracefully`, `TestStoreOnAnEmptyDiskJoinsDespiteALateHeartbeatOfItsPredecessor`, `TestTwoStoresRestartBesideOneThatOneOfThemStillAwaits` | Expected failures that are now ordinary tests, with the same faults. The last two have a second case. | Not reviewed |
 | The simulation's `checkNumberedWallet` | It reads the counter, the balance and the entries concurrently, with the same assertions. Its first read had waited for the commit, which hid a planted bug. | Not reviewed |
 | `TestClientsThatSeeBothClustersUseOnlyThePromotedOne` | Its gateway has a timeout of 5 s instead of 300 ms. On a starved machine it never served, probably because that timeout also bounds its selection of a cluster. The assertions are unchanged. | Not reviewed |
-| `TestDelayedWatchPageShortensNoLaterHold` | It expected a cursor with a TTL of 1 s to stay held for another call's hour, which was [a bug](bugs/corrected-future-hold-stops-gc.md). It now expects each timestamp for its own TTL. | REVIEW |
-| `TestMetaRecoveryPrefersANewestDiskToASecondHistory` | Now the ordinary `TestMetaRecoveryKeepsTheHoldsOfANewestDiskBesideASecondHistory`, with the same steps and check. | REVIEW |
-| `TestSecondStartKeepsTheCaughtUpGroups`, `TestFirstBurstOfAClientFailsNoCall` | Ordinary. The second has three more cases. | REVIEW |
-| The search's `range-second-crash`; the simulation's seeds 9, 20, 31, ... | Half of the former's seeds have a further start and crash. The latter have a step for discards. | REVIEW |
-| The audit with `-audit-recoveries` | It raises the GC retention and waits for the idle marks before it destroys stores. With 6 s, an idle range was older than the safe point, so the report put every key in doubt, and the command's exit code 1 failed the run. The checks are unchanged. | REVIEW |
+| `TestDelayedWatchPageShortensNoLaterHold` | It expected a cursor with a TTL of 1 s to stay held for another call's hour, which was [a bug](bugs/corrected-future-hold-stops-gc.md). It now expects each timestamp for its own TTL. | Equally strict, by a model's review |
+| `TestMetaRecoveryPrefersANewestDiskToASecondHistory` | Now the ordinary `TestMetaRecoveryKeepsTheHoldsOfANewestDiskBesideASecondHistory`, with the same steps and check. | As strict, by a model's review |
+| `TestSecondStartKeepsTheCaughtUpGroups`, `TestFirstBurstOfAClientFailsNoCall` | Ordinary. The second has three more cases. | As strict, after a review found a dropped final write |
+| The search's `range-second-crash`; the simulation's seeds 9, 20, 31, ... | Half of the former's seeds have a further start and crash. The latter have a step for discards. | As strict, by a model's review |
+| The audit with `-audit-recoveries` | It raises the GC retention and waits for the idle marks before it destroys stores. With 6 s, an idle range was older than the safe point, so the report put every key in doubt, and the command's exit code 1 failed the run. The checks are unchanged. | Stricter, by a model's review, but it no longer covers a short retention |

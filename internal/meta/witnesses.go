@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -122,7 +123,7 @@ func (l *leader) runWitnessRounds(ctx context.Context) {
 		startTime, current := time.Now(), l.getState()
 		positions := &pb.LogPositions{
 			Positions:      l.listMemberPositions(), // They cover the acknowledgements of every entry of current.
-			WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex, LeaderNonce: current.GetLeaderNonce(current.AppliedTerm)},
+			WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex, LeaderNonce: l.getLeaderNonce(current)},
 			MetaSummary:    current.EncodeSummary(),
 		}
 		// Saved positions of a second history would replace the records that reveal it.
@@ -137,6 +138,14 @@ func (l *leader) runWitnessRounds(ctx context.Context) {
 		_ = retry.Sleep(ctx, minRoundInterval-time.Since(startTime))
 		l.witnesses.waitForRequest(ctx)
 	}
+}
+
+// getLeaderNonce returns the nonce of the leader that has written the last entry of current. The first round of a term can precede its first tick.
+func (l *leader) getLeaderNonce(current state.State) uint64 {
+	if current.AppliedTerm == l.term && current.IsActive(version.TermLeaders) {
+		return l.host.GetPosition().GetNonce()
+	}
+	return current.GetLeaderNonce(current.AppliedTerm)
 }
 
 type witnessResult struct {

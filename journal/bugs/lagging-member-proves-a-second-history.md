@@ -21,3 +21,5 @@
 - **Tests:** `TestLaggingMemberProvesNoSecondHistoryComplete` failed in both variants without a fix, and `TestSecondHistoryOnImagesFromBeforeAResumptionProvesNothing` with the first one.
   `TestOnlyEntriesOfTheSameLeaderProveAWitnessedEntry` covers a history without a tick, for which no scenario was found.
   `TestOldMetaDisksResumeBesideALogWithUnwitnessedTerms` fails without the ends of the terms. `TestNewestDisksRecoverMetaBesideALaggingMemberOfASecondHistory` is the expected failure, and checks the remedy.
+- **A review of the nonce** found a hang on real processes, in 5 of 12 rounds: a term's first round of the witnesses can precede its first tick, so they saved no nonce, and old disks did not resume. The leader now
+  uses its own nonce for an entry of its term, and 24 of 24 rounds resumed (`TestFirstWitnessedEntryOfATermHasItsNonce`).

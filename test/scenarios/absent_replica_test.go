@@ -99,6 +99,7 @@ func TestSecondStartKeepsTheCaughtUpGroups(t *testing.T) {
 		s.RestartNodes(stores[1])
 		s.Require(s.WriteValues(s.WithTimeout(30*time.Second), "new", "a"))
 		s.Require(stores[4].Start())
+		s.SetValues("new", "a")
 	})
 }
 

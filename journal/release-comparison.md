@@ -117,3 +117,33 @@ No difference exceeds the spread of the release's runs.
 | `--api interactive --skew uniform` | 72,013, 70,809, 72,254 | 70,422, 68,734, 71,482 | 1.02 |
 | 30,000/s from 8 processes: transfer; read p99, ms | 11.9, 13.0, 12.2; 4.8, 4.9, 4.4 | 13.5, 14.4, 12.1; 5.9, 6.2, 4.6 | |
 | 20,000/s with `--skew single`: transfer; read p99, ms | 9.0, 10.1, 9.5; 2.5, 2.7, 2.4 | 9.5, 10.4, 10.4; 2.9, 3.2, 2.5 | |
+
+## `b6bfa07c` against `469ac2b4`
+
+The command and the rows are those of [the manual](../docs/performance.md#throughput-and-latency).
+
+Commit `b6bfa07c`, built without cgo as the releases are, ran alternately with the release on 32 AMD EPYC vCPUs, the release first. No run had an error or a wrong answer.
+Steal is known only for each set of all rows, which took 204 to 209 s. Two of the release's sets had over 17 s and only one of this version's, which favors this version.
+The ratios show no gain: each median of the rates and p99s lies within the spread of the release's runs, except the read p99 with `--skew single`.
+
+| Load | This version | 469ac2b4 | Ratio of the medians |
+| --- | --- | --- | --: |
+| 3 stores, saturated, transfers/s | 32,758, 69,368, 75,899 | 56,198, 65,320, 75,397 | 1.06 |
+| 32 client processes | 60,166, 55,171, 58,624 | 53,821, 53,944, 68,245 | 1.09 |
+| 24 stores | 45,934, 45,824, 45,824 | 37,509, 39,452, 53,010 | 1.16 |
+| 400 ranges | 64,545, 61,505, 65,390 | 56,668, 59,474, 71,016 | 1.09 |
+| `--api interactive --skew uniform` | 61,658, 67,504, 67,509 | 60,798, 64,027, 69,000 | 1.05 |
+| 30,000/s from 8 processes: transfer; read p99, ms | 13.4, 12.5, 14.6; 6.0, 5.4, 6.0 | 18.2, 20.2, 13.2; 9.9, 10.9, 5.3 | 0.74; 0.61 |
+| 20,000/s with `--skew single`: transfer; read p99, ms | 10.8, 8.9, 12.2; 2.9, 2.5, 2.8 | 10.8, 10.6, 11.1; 3.1, 3.2, 3.0 | 1.00; 0.90 |
+| Steal in each set, s | 5.5, 4.5, 25.1 | 35.9, 17.8, 4.7 | |
+
+**This version's first saturated run reached less than half the rate of its other two, and the cause is unknown.** Its whole set had only 5.5 s of steal. No run of the release was like it,
+and it was neither profiled nor repeated, so a regression is not ruled out. Its reads were slower and its median transfer faster:
+
+| Saturated runs | Transfer p50; p99, ms | Read p50; p99, ms | Server CPU, us | Client CPU, us |
+| --- | --- | --- | --- | --- |
+| This version | 10.1, 26.9, 25.1; 105.5, 60.9, 58.8 | 23.7, 7.7, 6.8; 121.2, 19.2, 17.2 | 436, 287, 262 | 249, 88, 77 |
+| 469ac2b4 | 34.0, 29.1, 25.7; 84.2, 65.2, 57.1 | 8.6, 8.0, 6.8; 28.4, 18.7, 16.2 | 344, 302, 262 | 100, 93, 76 |
+
+At 30,000/s, both versions miss the read bound of 5 ms in every run. The medians of the closed loops are 6 to 13% below those of `c9f2010b` above, and the release's own are 9 to 25% below
+its earlier ones, so the two sections do not compare `b6bfa07c` with `c9f2010b`.

@@ -2,12 +2,15 @@ package backup_test
 
 import (
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -104,5 +107,29 @@ func TestLostPeerWithoutABoundCausesAGapOnlyForRanges(t *testing.T) {
 		f.requireOneWindow(f.commitRows("a=1"))
 		reportIncident(2, &pb.AffectedRange{RangeId: 1}) // A store of cluster version 2 reports no first_uncertain_ts.
 		waitUntil(f.t, "a base follows the gap", func() bool { return len(f.listBackup().Windows) == 2 })
+	})
+}
+
+// The backup's hold is at its cursor, and the comparison begins at the range's earlier checkpoint.
+func TestLostPeerCausesNoGapWithAShortRetention(t *testing.T) {
+	testtier.RequireIntegration(t)
+	knownbug.ExpectFailure(t, "GC passes the start of the comparison", func() (violation error) {
+		runFixture(t, testcluster.Config{StoreCount: 3, Settings: &pb.ClusterSettings{GcRetentionMs: 2000}}, func(f *fixture) {
+			var gapEvent atomic.Value
+			f.options.ReportEvent = func(line string) {
+				if strings.Contains(line, "has a gap") {
+					gapEvent.Store(line)
+				}
+			}
+			f.startBackup()
+			f.commitRows("a=1", "b=1")
+			time.Sleep(10 * time.Second)
+			f.losePeer(false, f.waitForBackup)
+			f.waitForBackup(f.commitRows("a=3"))
+			if line := gapEvent.Load(); line != nil {
+				violation = fmt.Errorf("%s", line)
+			}
+		})
+		return violation
 	})
 }

@@ -17,4 +17,7 @@
   `TestLostPeerThatLosesNoCommitCausesNoGap` and `TestLostPeerWithoutABoundCausesAGapOnlyForRanges` check for false gaps.
 - **Cost:** the log pauses for the comparison, which reads the changes since the checkpoint or the last idle mark: by their intervals, up to about 6 minutes of them. A shorter GC retention, or a store of 469ac2b4, can cause a false gap.
   The incident has one more optional field.
+- **Open:** that false gap ends a standby. It also follows if the backup lags by more than the retention less those 6 minutes, because its hold is at its cursor. Two ten-minute runs of the fault test, whose retention is 8 s,
+  failed with a gap just after old disks on stores. `TestLostPeerCausesNoGapWithAShortRetention` is the expected failure. A hold that trails the cursor by 6 minutes would prevent it, and delay GC by that much beside a short retention.
+  It is untried. Trusting the newest keys of each range instead would trade a reported gap for a silent splice.
 - **Not covered:** objects that are stored between the loss and the report of its incident stay before the gap.

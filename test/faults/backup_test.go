@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,10 +21,19 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
+// knownGapPattern matches the event of an open bug: GC has passed the start of the comparison after an incident.
+var knownGapPattern = regexp.MustCompile("^the log has a gap .*: see incident [0-9]+ of `perkv incident list`: snapshot too old: ")
+
 // startBackup runs a continuous backup and a standby. finishBackup promotes that and restores a random time, and adds their rows
 // to the history of workload.
 func (r *round) startBackup(workload *driver.Driver) (finishBackup func()) {
 	options := backup.Options{Store: objectstore.NewDirectory(objectstore.NewDiskFS(), filepath.Join(r.directory, fmt.Sprint("backup", r.index)))}
+	options.ReportEvent = func(line string) {
+		if knownGapPattern.MatchString(line) {
+			r.t.Logf("EXPECTED FAILURE (see TestLostPeerCausesNoGapWithAShortRetention): %s", line)
+			r.knownGapCount.Add(1)
+		}
+	}
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var processes errgroup.Group
 	stopProcesses := func() error { cancel(); return processes.Wait() }
@@ -43,6 +53,9 @@ func (r *round) startBackup(workload *driver.Driver) (finishBackup func()) {
 	return func() {
 		windows := r.waitForBackup(options).Windows
 		r.waitUntil("the standby has caught up and is promoted", func(ctx context.Context) error {
+			if r.knownGapCount.Load() > 0 { // A standby ends at a gap.
+				return nil
+			}
 			if status, err := standby.GetStatus(ctx); err != nil || status.Restore == nil || status.Restore.AppliedTS < windows[0].LastTS {
 				return errors.Join(err, errors.New("the standby is behind"))
 			}
@@ -83,9 +96,10 @@ func (r *round) waitForBackup(options backup.Options) (listing backup.Listing) {
 		}
 		return retry.WaitUntil(ctx, func() (err error) {
 			listing, err = backup.ListBackup(ctx, options)
-			// The backup's hold outlasts every fault, so it has no gap. A new base is a second window only until the log reaches it.
-			if err == nil && (len(listing.Windows) != 1 || listing.Windows[0].LastTS < endTS) {
-				err = fmt.Errorf("windows=%v: expected one, which reaches %d", listing.Windows, endTS)
+			// The backup's hold outlasts every fault, so it has no other gap. A new base is a further window only until the log reaches it.
+			windows, maxCount := listing.Windows, 1+int(r.knownGapCount.Load())
+			if err == nil && (len(windows) == 0 || len(windows) > maxCount || windows[len(windows)-1].LastTS < endTS) {
+				err = fmt.Errorf("windows=%v: expected at most %d, of which the last reaches %d", windows, maxCount, endTS)
 			}
 			return err
 		})

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -96,6 +97,8 @@ type round struct {
 	index    int
 	seed     uint64
 	duration time.Duration
+
+	knownGapCount atomic.Int64 // Of the round's backup.
 }
 
 func (r *round) runRound(clients []*client.Client) {

@@ -138,7 +138,7 @@ The ratios show no gain: each median of the rates and p99s lies within the sprea
 | Steal in each set, s | 5.5, 4.5, 25.1 | 35.9, 17.8, 4.7 | |
 
 **This version's first saturated run reached less than half the rate of its other two, and the cause is unknown.** Its whole set had only 5.5 s of steal. No run of the release was like it,
-and it was neither profiled nor repeated, so a regression is not ruled out. Its reads were slower and its median transfer faster:
+and it was not profiled. [Twenty further runs](bugs/slow-mode.md) had no such rate. Its reads were slower and its median transfer faster:
 
 | Saturated runs | Transfer p50; p99, ms | Read p50; p99, ms | Server CPU, us | Client CPU, us |
 | --- | --- | --- | --- | --- |

@@ -117,7 +117,7 @@ func TestLostPeerCausesNoGapWithAShortRetention(t *testing.T) {
 		runFixture(t, testcluster.Config{StoreCount: 3, Settings: &pb.ClusterSettings{GcRetentionMs: 2000}}, func(f *fixture) {
 			var gapEvent atomic.Value
 			f.options.ReportEvent = func(line string) {
-				if strings.Contains(line, "has a gap") {
+				if strings.Contains(line, "`perkv incident list`: snapshot too old: ") {
 					gapEvent.Store(line)
 				}
 			}

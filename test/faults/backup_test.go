@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"regexp"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,10 +30,14 @@ var knownGapPattern = regexp.MustCompile("^the log has a gap .*: see incident [0
 // to the history of workload.
 func (r *round) startBackup(workload *driver.Driver) (finishBackup func()) {
 	options := backup.Options{Store: objectstore.NewDirectory(objectstore.NewDiskFS(), filepath.Join(r.directory, fmt.Sprint("backup", r.index)))}
+	var hasOtherGap atomic.Bool
 	options.ReportEvent = func(line string) {
 		if knownGapPattern.MatchString(line) {
 			r.t.Logf("EXPECTED FAILURE (see TestLostPeerCausesNoGapWithAShortRetention): %s", line)
 			r.knownGapCount.Add(1)
+		} else if strings.HasPrefix(line, "the log has a gap") {
+			r.t.Log(line)
+			hasOtherGap.Store(true)
 		}
 	}
 	ctx, cancel := context.WithCancel(r.t.Context())
@@ -52,14 +58,14 @@ func (r *round) startBackup(workload *driver.Driver) (finishBackup func()) {
 	})
 	return func() {
 		windows := r.waitForBackup(options).Windows
+		if len(windows) > 1 && hasOtherGap.Load() {
+			r.t.Errorf("windows=%v: expected no gap beside the known one", windows)
+		}
 		r.waitUntil("the standby has caught up and is promoted", func(ctx context.Context) error {
-			if r.knownGapCount.Load() > 0 { // A standby ends at a gap.
-				return nil
-			}
 			if status, err := standby.GetStatus(ctx); err != nil || status.Restore == nil || status.Restore.AppliedTS < windows[0].LastTS {
 				return errors.Join(err, errors.New("the standby is behind"))
 			}
-			promotion, err := backup.PromoteStandby(ctx, standby, backup.PromotionOptions{WaitsForApplier: true})
+			promotion, err := backup.PromoteStandby(ctx, standby, backup.PromotionOptions{WaitsForApplier: len(windows) == 1})
 			if err != nil {
 				return err
 			}
@@ -72,12 +78,14 @@ func (r *round) startBackup(workload *driver.Driver) (finishBackup func()) {
 		r.waitUntil("the backup is unregistered", func(ctx context.Context) error {
 			return backup.UnregisterBackup(ctx, r.session, options.Store.GetLocation())
 		})
-		target, closeTarget := r.startTarget()
-		defer closeTarget()
-		ts := windows[0].FirstTS + rand.New(rand.NewPCG(r.seed, 0)).Uint64N(windows[0].LastTS-windows[0].FirstTS+1)
-		_, err := backup.RestoreBackup(r.t.Context(), target, backup.RestoreOptions{Options: options, TargetTS: ts})
-		requireNoError(r.t, "restore a random time", err)
-		requireNoError(r.t, "read the restored cluster", workload.ReadCopy(r.t.Context(), target.Client, client.Timestamp(ts)))
+		for _, window := range windows {
+			target, closeTarget := r.startTarget()
+			defer closeTarget()
+			ts := window.FirstTS + rand.New(rand.NewPCG(r.seed, 0)).Uint64N(window.LastTS-window.FirstTS+1)
+			_, err := backup.RestoreBackup(r.t.Context(), target, backup.RestoreOptions{Options: options, TargetTS: ts})
+			requireNoError(r.t, "restore a random time", err)
+			requireNoError(r.t, "read the restored cluster", workload.ReadCopy(r.t.Context(), target.Client, client.Timestamp(ts)))
+		}
 	}
 }
 

@@ -283,7 +283,7 @@ func TestRecoveryEndsTheWaitOfMembersThatAreAllOnOldDisks(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				requireNoMetaLeader(s)
 				report := s.RecoverMeta()
-				if ts := s.GetTimestamp(); ts < issuedBound || !strings.Contains(strings.Join(report.Losses, ""), "0 holds are kept, and the stores last saw 1") {
+				if ts := s.GetTimestamp(); ts < issuedBound || !strings.Contains(strings.Join(report.Losses, ""), "(0 holds are kept, and the stores last saw 1)") {
 					s.T.Fatalf("ts=%d losses=%q: expected at least %d, and the loss of the hold", ts, report.Losses, issuedBound)
 				}
 			})

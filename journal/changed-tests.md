@@ -246,4 +246,4 @@ The verdicts are those of model-run testers who wrote none of the changes.
 | The search's `range-second-crash`; the simulation's seeds 9, 20, 31, ... | Half of the former's seeds have a further start and crash. The latter have a step for discards. | As strict, by a model's review |
 | The audit with `-audit-recoveries` | It raises the GC retention and waits for the idle marks before it destroys stores. With 6 s, an idle range was older than the safe point, so the report put every key in doubt, and the command's exit code 1 failed the run. The checks are unchanged. | Stricter, by a model's review, but it no longer covers a short retention |
 | `TestRecoveryEndsTheWaitOfMembersThatAreAllOnOldDisks` | It matches the new wording of the report, with the same counts. | As strict, by a model's review |
-| `TestRandomFaultsLoseNoCommit`, `TestTwoOldDisksOfFiveLoseNoCommit` | **Weaker** while [a bug](bugs/lost-peer-causes-no-gap.md) is open: a gap whose event names that cause is an expected failure. The standby is then checked up to the gap, and each window is restored. | A model's review found that other gaps, the standby and the later windows were unchecked. The version that checks them is not reviewed. |
+| `TestRandomFaultsLoseNoCommit`, `TestTwoOldDisksOfFiveLoseNoCommit` | **Weaker** while [two bugs](bugs/lost-peer-causes-no-gap.md) are open: a gap whose event names one of them is an expected failure. The standby is then checked up to the gap, and each window is restored. | A model's review found that other gaps, the standby and the later windows were unchecked. The version that checks them, and that tolerates the second bug, is not reviewed. |

@@ -748,3 +748,23 @@ These use harnesses outside the repository, except for the last row. None found 
 | 136 reproduction cases, 13 at a time | 9 | 133 hold. Two fail on outdated assumptions of their harness, and hold once those are corrected. Exports raised the statements' median from 5.4 to 23 ms, against a limit of 16: **failed**. On idle cores it was 3.9 ms twice, and 4.0 and 4.2 with `801dc0e`. |
 | Those cases at `d1757d0`, with a load average of up to 400 | 6 | A restart with 20,000 ranges failed 19 writes, and 8 of 10 client-go commits exceeded 2 s beside reads of an unavailable range. Both hold on idle cores. On one core, the second also fails with `801dc0e`. Two setups failed, and did not in 4 and 12 repetitions: a meta member did not listen, and a store refused leadership. |
 | `TestFaultsAtThePeakDelayNoCall` | 5 + 3 | **Failed**: a store refused calls 4 s after its restart and 0.5 s before the kill of the oracle leader. 2,121 calls failed, and the slowest took its timeout of 10 s. |
+
+## Check of 1fbf02a6
+
+These ran side by side on one saturated 32-vCPU machine, so the rates were low. The load tests and the overload cases had 11 vCPUs of their own.
+
+| Check | Result |
+| --- | --- |
+| Simulation, seeds 1 to 5,000, at `725965d6`, which lacks only the nonce of a term's first witnessed entry | All pass |
+| Audit, five replicas, 10 minutes, seed 3646882269 | Passes: 120,277 calls |
+| Audit, three replicas and an upgrade, 10 minutes, seed 198344431 | Passes: 125,867 calls. Its recovery reported each of 58 lost and 110 partial writes. At 66b744cb, [its short retention](changed-tests.md) had ended a run. |
+| Fault test, 10 minutes, three and five replicas, seeds 2154751977 and 20537229 | **Both failed**, in their seventh and second round, on [a gap in the backup](bugs/lost-peer-causes-no-gap.md). With less other load, both seeds then passed without a gap: 214,104 transfers and 112,188 recorded commits. |
+| A model's own recorder and checker, 12 runs with 1,701 fault actions | No lost commit or wrong answer in 357,206 calls. It rejected 18 planted errors. Two of five promotions were refused at such gaps. |
+| 231 reproductions of earlier bugs | 225 held at once, and 4 more when rerun alone. Two are invalid, because they assume a former recipe and a readable unfinished restore. |
+| Load tests: 8,000 callers, growth, 20,000 ranges | Pass |
+| Load test of surges and kills | 103, 118 and 110% of the peak at 1.5, 3 and 10 times. **Failed:** after the oracle's kill at 80%, 73% committed, and calls were still rejected 16 s later. |
+| Load test of slow nodes among three stores | **Failed:** a delayed store raised the p99 from 5 to 8 ms. The other four faults stayed within 1.25 times. |
+| Load tests with 40,000 callers, and with 6, 24 and 201 stores | Not run |
+| `perkv demo` in a fresh clone | Passes |
+
+The model's checker did not cover latency bounds, security, reverts, S3, encryption or wall-clock errors.

@@ -18,8 +18,9 @@
 - **Cost:** the log pauses for the comparison, which reads the changes since the checkpoint or the last idle mark: by their intervals, up to about 6 minutes of them. A shorter GC retention, or a store of 469ac2b4, can cause a false gap.
   The incident has one more optional field.
 - **Open:** that false gap ends a standby. It also follows if the backup lags by more than the retention less those 6 minutes, because its hold is at its cursor. Two ten-minute runs of the fault test, whose retention is 8 s,
-  failed with a gap just after old disks on stores; they recorded no events, so that cause is inferred. `TestLostPeerCausesNoGapWithAShortRetention` is the expected failure. A hold that trails the cursor by 6 minutes would prevent it, and delay GC by that much beside a short retention.
+  failed with a gap just after old disks on stores; they recorded no events, so either open cause may be theirs. `TestLostPeerCausesNoGapWithAShortRetention` is the expected failure. A hold that trails the cursor by 6 minutes would prevent it, and delay GC by that much beside a short retention.
   It is untried. Trusting the newest keys of each range instead would trade a reported gap for a silent splice.
-- **Also open, at any retention:** a model-run checker saw one of 15 incidents cause a gap without a comparison, which ended the standby. By reading, the store had no replica of a range in the incident, so it had no
-  `first_uncertain_ts`. The lowest bound of its other ranges proves nothing for that one, so no fix was made. `TestLostPeerWithoutABoundCausesAGapOnlyForRanges` shows the gap for such an incident; no test produces one.
+- **Also open, at any retention:** a model-run checker saw one of 15 incidents cause a gap without a comparison, which ended the standby. So did 3 of 32 runs of `TestTwoOldDisksOfFiveLoseNoCommit`, which logs it as an expected failure.
+  The incident lists a range without a span, and so has no `first_uncertain_ts`. Probably the store had yet to replay the split that created it. The lowest bound of all its replicas would then hold, but not for
+  a range that lacks its span because it is quarantined. Telling those apart is untried.
 - **Not covered:** objects that are stored between the loss and the report of its incident stay before the gap.

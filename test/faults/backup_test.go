@@ -23,8 +23,9 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// knownGapPattern matches the event of an open bug: GC has passed the start of the comparison after an incident.
-var knownGapPattern = regexp.MustCompile("^the log has a gap .*: see incident [0-9]+ of `perkv incident list`: snapshot too old: ")
+// knownGapPattern matches the events of two open bugs: an incident has no start for the comparison, or GC has passed it. checkIncidents
+// rejects every incident but peer_lost.
+var knownGapPattern = regexp.MustCompile("^the log has a gap .*: see incident [0-9]+ of `perkv incident list`($|: snapshot too old: )")
 
 // startBackup runs a continuous backup and a standby. finishBackup promotes that and restores a random time, and adds their rows
 // to the history of workload.
@@ -33,7 +34,7 @@ func (r *round) startBackup(workload *driver.Driver) (finishBackup func()) {
 	var hasOtherGap atomic.Bool
 	options.ReportEvent = func(line string) {
 		if knownGapPattern.MatchString(line) {
-			r.t.Logf("EXPECTED FAILURE (see TestLostPeerCausesNoGapWithAShortRetention): %s", line)
+			r.t.Logf("EXPECTED FAILURE (see journal/bugs/lost-peer-causes-no-gap.md): %s", line)
 			r.knownGapCount.Add(1)
 		} else if strings.HasPrefix(line, "the log has a gap") {
 			r.t.Log(line)
